@@ -11,6 +11,11 @@ func (a *Answer) Comparable() bool {
 	return a.Sort == ByRise || !partly && len(a.WrittenOff) == 0 && !a.lacksBefore()
 }
 
+// Coverage returns what is known of the counting in the earlier window.
+func (e *Earlier) Coverage() Coverage {
+	return Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed, WrittenOff: e.WrittenOff}
+}
+
 func (a *Answer) lacksBefore() bool {
 	idle := 0
 	if a.LateStart != nil {
@@ -18,7 +23,9 @@ func (a *Answer) lacksBefore() bool {
 	}
 	_, partly := a.Before.PartlyCounted[a.By]
 	late := a.Before.LateStart
-	return partly || len(a.Before.WrittenOff) > 0 || late != nil && (late.Branches > idle || late.NothingCounted)
+	// The answer does not say in which window a branch has not counted the key space, and it deletes the earlier one first.
+	notCounted := slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.NotCounted && m.Answered() })
+	return partly || notCounted || len(a.Before.WrittenOff) > 0 || late != nil && (late.Branches > idle || late.NothingCounted)
 }
 
 // ComparedItems returns the Items with only those bounds on the earlier window that hold for

@@ -52,6 +52,9 @@ type Report struct {
 	// Missing has the branches of which neither they nor headquarters have the whole month.
 	Missing    []Missing   `json:"missing"`
 	Unverified *Unverified `json:"unverified,omitempty"`
+	// Closed has the branches that are left out as closed, and Removed those off the roster that are left out but might belong.
+	Closed  []ClosedBranch  `json:"closed,omitempty"`
+	Removed []RemovedBranch `json:"removed,omitempty"`
 	// WrittenOff names the losses that headquarters could not make up for. It and the next two are as in a Coverage.
 	WrittenOff  []WriteOff   `json:"written_off,omitempty"`
 	NotFed      []string     `json:"not_fed,omitempty"`
@@ -72,7 +75,7 @@ type ReportRow struct {
 	Missing   int `json:"missing,omitempty"`
 	LateStart int `json:"late_start,omitempty"`
 	Removed   int `json:"removed,omitempty"`
-	// Counts are lower bounds if a branch is Missing, and so is each that is PartlyCounted.
+	// Counts are lower bounds if a branch is Missing or has a LateStart, and so is each that is PartlyCounted. Report.Figure says so.
 	Counts        map[string]Count `json:"counts"`
 	PartlyCounted []string         `json:"partly_counted,omitempty"`
 	HitRatio      *float64         `json:"hit_ratio,omitempty"`
@@ -94,6 +97,7 @@ func (r ReportRow) Status() Status {
 // A ReportTop has the largest objects of a month.
 type ReportTop struct {
 	// Only if Status is Exact are they proven to be the top, with these values. Otherwise the values are lower bounds.
+	// They are of what was counted: Report.ObjectFigure also allows for what the report's Total lacks.
 	Status  Status         `json:"status"`
 	By      string         `json:"by"`
 	Objects []ReportObject `json:"objects"`
@@ -119,7 +123,8 @@ func (c *Client) Report(ctx context.Context, q ReportQuestion) (*Report, error) 
 
 func (r Report) flaws() flaws { return flawsOf(r.Missing, r.Total.Branches, r.Unverified) }
 
-// Rows returns a report as one table, header first. The column "row" is total, group, branch, day or object.
+// Rows returns a report as one table, header first. The column "row" is total, group, branch, day or object,
+// or else closed or removed for a branch that is left out.
 // Those of the month to compare with follow. A count is empty if nothing is known of it.
 func (r *Report) Rows() [][]string {
 	rows := [][]string{slices.Concat([]string{"month", "row", "name", "group", "status"}, r.Counters,
@@ -133,8 +138,8 @@ func (r *Report) Rows() [][]string {
 			cells := []string{r.Month, kind, row.Name, row.Labels[r.Group], string(status)}
 			for _, counter := range r.Counters {
 				cell := ""
-				if n := row.Counts[counter]; n > 0 || row.Missing == 0 && !slices.Contains(row.PartlyCounted, counter) {
-					cell = strconv.FormatUint(uint64(n), 10)
+				if f := r.Figure(row, counter); f.Kind() != UnknownFigure {
+					cell = strconv.FormatUint(uint64(f.Value()), 10)
 				}
 				cells = append(cells, cell)
 			}
@@ -159,7 +164,21 @@ func (r *Report) Rows() [][]string {
 		cells := make([]string, len(rows[0]))
 		first := copy(cells, []string{r.Month, "object", object.Key, "", string(r.Top.Status)})
 		cells[first+max(0, slices.Index(r.Counters, r.Top.By))] = strconv.FormatUint(uint64(object.Value), 10)
+		// An object may lack all that the total lacks.
+		cells[len(cells)-3] = strconv.Itoa(r.Total.LateStart)
+		if slices.Contains(r.Total.PartlyCounted, r.Top.By) {
+			cells[len(cells)-1] = r.Top.By
+		}
 		rows = append(rows, cells)
+	}
+	leftOut := func(why, branch string) {
+		rows = append(rows, append([]string{r.Month, why, branch}, make([]string, len(rows[0])-3)...))
+	}
+	for _, c := range r.Closed {
+		leftOut("closed", c.Branch)
+	}
+	for _, b := range r.Removed {
+		leftOut("removed", b.Branch)
 	}
 	if r.Before != nil {
 		rows = append(rows, r.Before.Rows()[1:]...)

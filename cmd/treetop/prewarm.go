@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -253,12 +254,32 @@ func (p *prewarmCommand) write(cmd *cobra.Command, value string, found urlList) 
 	return os.WriteFile(filepath.Join(p.dir, url.PathEscape(value)+".txt"), []byte(list.String()), 0o644)
 }
 
+var plainHost = regexp.MustCompile(`^([\w.-]+|\[[\dA-Fa-f:.]+\])(:\d+)?$`)
+
 // urlOf returns the URL of a key, if it has one. A shipper's keys are all of printable ASCII, but for those that it has cut short.
 func urlOf(key, scheme, host string) (string, bool) {
 	if strings.HasPrefix(key, "/") {
 		key = host + key
 	}
 	u, err := url.Parse(scheme + "://" + key)
-	ok := err == nil && u.Host != "" && u.User == nil && u.Path != "" && !strings.ContainsFunc(key, func(r rune) bool { return r <= ' ' || r > '~' })
-	return scheme + "://" + key, ok
+	ok := err == nil && u.Host != "" && u.User == nil && plainHost.MatchString(u.Host) && u.Path != "" && !strings.ContainsFunc(key, func(r rune) bool { return r <= ' ' || r > '~' })
+	return scheme + "://" + inert(key), ok
+}
+
+// expandable has the characters that a shell acts on even within double quotes, that end a quotation, or that curl takes for a pattern.
+// A server reads each the same once it is escaped. Those that divide a query must stay, so a list is for xargs or a file of URLs.
+const expandable = "$`\\\"'!{}[]<>|"
+
+// inert escapes what follows a key's host.
+func inert(key string) string {
+	host, path, _ := strings.Cut(key, "/")
+	escaped := []byte(host + "/")
+	for _, c := range []byte(path) {
+		if strings.IndexByte(expandable, c) >= 0 {
+			escaped = fmt.Appendf(escaped, "%%%02X", c)
+		} else {
+			escaped = append(escaped, c)
+		}
+	}
+	return string(escaped)
 }

@@ -54,6 +54,22 @@ func TestPrewarmListsEachRegionsURLs(t *testing.T) {
 	}
 }
 
+func TestNoShellOrCurlExpandsAListedURL(t *testing.T) {
+	for key, want := range map[string]string{
+		"shop.example/a?b=1&c=%20":     "https://shop.example/a?b=1&c=%20",
+		"shop.example/$(id)`id`":       "https://shop.example/%24(id)%60id%60",
+		"shop.example/{a,b}?n=[1-9]":   "https://shop.example/%7Ba,b%7D?n=%5B1-9%5D",
+		`shop.example/'"\!`:            "https://shop.example/%27%22%5C%21",
+		"[2001:db8::1]:8080/a":         "https://[2001:db8::1]:8080/a",
+		"$(id).shop.example/a":         "",
+		"shop.example;reboot;true/a/b": "",
+	} {
+		if got, ok := urlOf(key, "https", ""); ok != (want != "") || ok && got != want {
+			t.Errorf("%s gives %s, %t", key, got, ok)
+		}
+	}
+}
+
 func TestPrewarmSaysWhatItsCountsLack(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, map[string]string{

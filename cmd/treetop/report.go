@@ -80,8 +80,11 @@ func (r *reportCommand) run(cmd *cobra.Command) error {
 		err = display.CSV(out, report.Rows())
 	}
 	for month := report; month != nil; month = month.Before {
-		if r.output != outputTable && month.Total.Status() != client.Exact {
+		if r.output != outputTable && (month.Total.Status() != client.Exact || month.Total.LateStart > 0) {
 			cmd.PrintErrln(display.Safe(display.ReportVerdict(month, time.Now())))
+		}
+		if r.output != outputTable {
+			printCoverage(cmd, display.ReportCoverage(month), month.Total.Branches)
 		}
 		if len(month.Missing) > 0 || month.Unverified != nil {
 			err = cmp.Or(err, r.coverage.judge(month.MinCoverage, client.Incomplete, month.Unverified, len(month.Missing), month.Total.Branches))

@@ -49,7 +49,8 @@ func newTryCommand() *cobra.Command {
 
 It ranks by the bytes that the cache saved, or by the bytes served if the logs have no cache status.
 Meanwhile 'treetop top' and the other questions work too. The logs may be compressed, and are read
-once. The counts are kept in a temporary folder, which is deleted at the end.`,
+once. The counts are kept in a temporary folder, which is deleted at the end.
+If some lines cannot be read, the figures are lower bounds, and --once exits with 3.`,
 		Example: `  treetop try /var/log/nginx/access.log*
   treetop try --once --by requests -k 50 -o csv access.log > top.csv`,
 		Args: cobra.MinimumNArgs(1),
@@ -186,11 +187,6 @@ func (t *trial) show(cmd *cobra.Command, hqURL, branchURL string) (err error) {
 	cmd.PrintErrf("Counted %s.\n", linesOf(done))
 	if done.Cause != nil {
 		cmd.PrintErrln(display.Safe(fmt.Sprintf("%s could not be read. The first was in %v", counted(done.Unreadable, "line", "lines"), done.Cause)))
-		// Nobody can supply those lines, so the answers may as well rank the rest. They still name the loss.
-		accept := acceptLossCommand{gaps: true, reason: "unreadable lines of a trial"}
-		if _, err := accept.accept(cmd.Context(), hq, client.Branch{Name: trialBranch}); err != nil {
-			return err
-		}
 	}
 	err = t.top.ask(cmd, hq)
 	if t.once || err != nil && !errors.Is(err, errIncomplete) {

@@ -37,13 +37,13 @@ func TestTryRanksByWhatALogGives(t *testing.T) {
 		"a stock log":    {want: "exact by bytes: /big 9000 /small?v=1 300, 0 written off"},
 		"a cache status": {big: " cache=MISS", small: " cache=HIT", want: "exact by bytes_saved: /small?v=1 300, 0 written off"},
 		"a counter":      {flags: "--by requests --drop-query -k 1", want: "exact by requests: /small 30, 0 written off"},
-		"a damaged line": {last: "192.0.2.1 - - [17/May/2015:10:06:00 +0000] \"GET /to\x00\x00\n", want: "exact by bytes: /big 9000 /small?v=1 300, 1 written off"},
+		"a damaged line": {last: "192.0.2.1 - - [17/May/2015:10:06:00 +0000] \"GET /to\x00\x00\n", want: "incomplete by bytes: /big 9000 /small?v=1 300, 0 written off"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			code, stdout, stderr := runAsking(t.Context(), append(strings.Fields("try --once -o json "+c.flags), trialLog(t, c.big, c.small, c.last))...)
 			var a client.Answer
-			if err := json.Unmarshal([]byte(stdout), &a); code != 0 || err != nil {
+			if err := json.Unmarshal([]byte(stdout), &a); (code == 0) != (a.Status == client.Exact) || err != nil {
 				t.Fatalf("exit %d, %v: %s", code, err, stderr)
 			}
 			got := fmt.Sprintf("%s by %s:", a.Status, a.By)

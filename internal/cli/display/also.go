@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,24 +26,9 @@ var ratios = []ratio{
 	{"byte_hit_ratio", func(it client.Item) *float64 { return it.ByteHitRatio }, func(a client.Answered) *float64 { return a.ByteHitRatio }},
 }
 
-// text writes an item's ratio, or else that over the branches that answered, which is marked.
-// So is a ratio of counts that lack a loss.
-func (r ratio) text(it client.Item, coverage client.Coverage) string {
-	switch {
-	case r.of(it) != nil && len(coverage.WrittenOff) > 0:
-		return about + share(*r.of(it), 1)
-	case r.of(it) != nil:
-		return share(*r.of(it), 1)
-	case it.Answered != nil && r.answered(*it.Answered) != nil:
-		return about + share(*r.answered(*it.Answered), 1)
-	}
-	return unknown
+func (r ratio) text(a *client.Answer, it client.Item) string {
+	return percentage(a.RatioFigure(r.of(it), r.answered(*cmp.Or(it.Answered, &client.Answered{}))))
 }
-
-const (
-	about     = "≈ "
-	aboutNote = "A ratio with ≈ is over the branches that answered."
-)
 
 // alsoColumns returns a column for each of the other counters, and for each ratio that some item has.
 func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
@@ -51,11 +37,11 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 			continue
 		}
 		columns = append(columns, column{strings.ToUpper(counter), func(it client.Item) string {
-			return figure(counter, it.Also[counter], a.Coverage)
+			return figure(counter, a.Figure(counter, it.Also[counter]))
 		}})
 	}
 	for _, r := range ratios {
-		text := func(it client.Item) string { return r.text(it, a.Coverage) }
+		text := func(it client.Item) string { return r.text(a, it) }
 		if slices.ContainsFunc(a.Items, func(it client.Item) bool { return text(it) != unknown }) {
 			columns = append(columns, column{strings.ToUpper(r.name), text})
 		}
@@ -71,11 +57,7 @@ func withAlso(rows [][]string, a *client.Answer, also []string) [][]string {
 	for _, counter := range also {
 		rows[0] = append(rows[0], counter+"_lower", counter+"_upper")
 		for i, it := range a.Items {
-			b := it.Also[counter]
-			if _, partly := a.PartlyCounted[counter]; partly {
-				b.Upper = nil
-			}
-			rows[1+i] = append(rows[1+i], decimal(&b.Lower), decimal(b.Upper))
+			rows[1+i] = append(rows[1+i], boundCells(a.Figure(counter, it.Also[counter]))...)
 		}
 	}
 	for _, r := range ratios {

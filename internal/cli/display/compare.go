@@ -18,54 +18,29 @@ func measure(a *client.Answer) string {
 	return a.By
 }
 
-func earlierCoverage(e *client.Earlier) client.Coverage {
-	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed, WrittenOff: e.WrittenOff}
-}
-
-// compared returns an answer with its ComparedItems.
-func compared(a *client.Answer) *client.Answer {
-	shown := *a
-	shown.Items = a.ComparedItems()
-	return &shown
-}
-
 // compareColumns returns the columns of an answer that compares two windows.
 func compareColumns(a *client.Answer) (columns []column) {
 	if a.Before == nil {
 		return nil
 	}
 	if a.Sort == client.ByRise {
-		columns = append(columns, column{"NOW", func(it client.Item) string { return figure(a.By, it.Count(), a.Coverage) }})
+		columns = append(columns, column{"NOW", func(it client.Item) string { return figure(a.By, a.Figure(a.By, it.Count())) }})
 	}
 	return append(columns,
-		column{"BEFORE", func(it client.Item) string { return figure(a.By, *it.Before, earlierCoverage(a.Before)) }},
+		column{"BEFORE", func(it client.Item) string { return figure(a.By, a.EarlierFigure(it)) }},
 		column{"CHANGE", func(it client.Item) string { return change(a, it) }})
 }
 
 // change compares an item's rates in the two windows, or else those at the branches that answered, which is marked.
 func change(a *client.Answer, it client.Item) string {
-	now, before, mark := it.Count().Lower, it.Before.Lower, ""
+	now, before, kind := it.Count().Lower, it.Before.Lower, min(a.Figure(a.By, it.Count()).Kind(), a.EarlierFigure(it).Kind())
 	switch {
 	case !a.Comparable() || len(a.Missing) > 0 && it.Answered == nil:
 		return unknown
 	case len(a.Missing) > 0 && !a.Unproven():
-		now, before, mark = it.Answered.Values[a.By], *it.Answered.Before, about
+		now, before = it.Answered.Values[a.By], *it.Answered.Before
 	}
-	return changeBetween(now, before, a.Before.LengthRatio, mark)
-}
-
-// changeBetween compares two counts, of which the earlier is over lengthRatio times as long.
-func changeBetween(now, before client.Count, lengthRatio float64, mark string) string {
-	if before == 0 && now == 0 {
-		return unknown
-	} else if before == 0 {
-		return mark + "new"
-	}
-	factor := float64(now) * lengthRatio / float64(before)
-	if factor >= 10 {
-		return mark + "×" + grouped(uint64(min(math.Round(factor), 1e15)))
-	}
-	return fmt.Sprintf("%s%+d%%", mark, int(math.Round(100*factor))-100)
+	return changeBetween(now, before, a.Before.LengthRatio, kind)
 }
 
 // CompareNotes returns some sentences on an answer's earlier window: where it is, and what was not counted in it.
@@ -93,7 +68,7 @@ func EarlierCaveats(a *client.Answer, now time.Time) string {
 	if a.Before == nil {
 		return ""
 	}
-	return strings.Join(CoverageNotes(earlierCoverage(a.Before), a.Branches, now), " ")
+	return strings.Join(CoverageNotes(a.Before.Coverage(), a.Branches, now), " ")
 }
 
 // riseOutlook is outlook for an answer by rise that has bounds.
@@ -110,13 +85,12 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 	}
 	rows[0] = append(rows[0], "now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until",
 		"before_partly_counted", "before_late_start", "before_bytes_served")
-	earlier := earlierCoverage(a.Before)
+	earlier := a.Before.Coverage()
 	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier)}
 	for i := 1; i < len(rows); i++ {
 		own := make([]string, 4)
 		if i <= len(a.Items) {
-			now, before := a.Items[i-1].Count(), a.Items[i-1].Before
-			own = []string{decimal(&now.Lower), decimal(now.Upper), decimal(&before.Lower), decimal(before.Upper)}
+			own = append(boundCells(a.Figure(a.By, a.Items[i-1].Count())), boundCells(a.EarlierFigure(a.Items[i-1]))...)
 		}
 		rows[i] = slices.Concat(rows[i], own, common)
 	}
@@ -130,7 +104,7 @@ func withEarlierLosses(rows [][]string, before *client.Earlier) [][]string {
 	}
 	rows[0] = append(rows[0], "before_written_off")
 	for i := 1; i < len(rows); i++ {
-		rows[i] = append(rows[i], writtenOffCell(earlierCoverage(before)))
+		rows[i] = append(rows[i], writtenOffCell(before.Coverage()))
 	}
 	return rows
 }

@@ -12,54 +12,6 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-const unknown = "unknown"
-
-func exactly(n client.Count) client.Bounds { return client.Bounds{Lower: n, Upper: &n} }
-
-// figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
-// written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
-func figure(counter string, b client.Bounds, coverage client.Coverage) string {
-	return roundedFigure(counter, b, coverage, nearest)
-}
-
-// roundedFigure is figure with some rounding for an exact sum.
-func roundedFigure(counter string, b client.Bounds, coverage client.Coverage, exact rounding) string {
-	short := mayBeShort(counter, coverage)
-	switch {
-	case short && b.Lower == 0, nothingCounted(coverage):
-		return unknown
-	case short || b.Upper == nil || *b.Upper > b.Lower:
-		return "≥ " + amount(counter, b.Lower, down)
-	}
-	return amount(counter, b.Lower, exact)
-}
-
-// countCell is figure for CSV, in which what is unknown is empty.
-func countCell(counter string, n client.Count, coverage client.Coverage) string {
-	if figure(counter, client.Bounds{Lower: n}, coverage) == unknown {
-		return ""
-	}
-	return decimal(&n)
-}
-
-const shareNote = "A share with ≈ is of what was counted at the branches that answered."
-
-// allCounted reports whether an answer's sum of a counter is all of its traffic.
-func allCounted(counter string, status client.Status, coverage client.Coverage) bool {
-	return status == client.Exact && !mayBeShort(counter, coverage)
-}
-
-// shareOf writes a part of a sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
-func shareOf(part, sum float64, all bool) string {
-	switch {
-	case all:
-		return share(part, sum)
-	case part == 0 || sum == 0:
-		return unknown
-	}
-	return about + share(part, sum)
-}
-
 // CoverageNotes returns some sentences on what was not counted, in an answer over so many branches.
 // Counters of which the same is to be said share one.
 func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []string) {

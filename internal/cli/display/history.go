@@ -49,11 +49,7 @@ func (p Page) History(q client.HistoryQuestion, by string, h *client.History) st
 			row[0] = point.Since.Add(point.Until.Sub(point.Since) / 2).UTC().Format("2006-01")
 		}
 		for _, counter := range counters {
-			bounds := client.Bounds{Lower: point.Lower[counter]}
-			if point.Status == client.Exact {
-				bounds = exactly(bounds.Lower)
-			}
-			row, seen = append(row, figure(counter, bounds, point.Coverage)), seen || bounds.Lower > 0
+			row, seen = append(row, figure(counter, point.Figure(counter))), seen || point.Lower[counter] > 0
 		}
 		var bar string
 		if n := point.Lower[by]; n > 0 {
@@ -116,7 +112,7 @@ func HistoryRows(h *client.History) [][]string {
 	for _, point := range h.Points {
 		row := []string{stamp(&point.Since), stamp(&point.Until)}
 		for _, counter := range counters {
-			row = append(row, countCell(counter, point.Lower[counter], point.Coverage))
+			row = append(row, countCell(point.Figure(counter)))
 		}
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))

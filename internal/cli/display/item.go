@@ -43,33 +43,31 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 type source struct {
 	name     string
 	branches int
-	// missing means that one of them is listed as missing, though it has answered.
-	missing bool
-	// coverage has only the losses that could have changed its values.
-	coverage client.Coverage
-	values   map[string]client.Count
+	values   map[string]client.Figure[client.Count]
 }
 
-// sources adds up the holders that share a name, and sorts the sums by one counter.
-func sources(a *client.ItemAnswer, by string, name func(client.Holder) string, coverageOf func(client.Holder) client.Coverage) []source {
+// sources adds up the holders that share a name, and sorts the sums by one counter. A group may also have branches that are no holders.
+func sources(a *client.ItemAnswer, by string, name func(client.Holder) string, isGroup bool) []source {
 	sums := map[string]source{}
-	missing := map[string]bool{}
-	for _, m := range a.Missing {
-		missing[m.Branch] = true
-	}
 	for _, h := range a.Holders {
-		sum, ok := sums[name(h)]
-		if !ok {
-			sum = source{name: name(h), coverage: coverageOf(h), values: map[string]client.Count{}}
+		sum, known := sums[name(h)]
+		if !known {
+			sum = source{name: name(h), values: map[string]client.Figure[client.Count]{}}
 		}
-		sum.branches, sum.missing = sum.branches+1, sum.missing || missing[h.Branch]
-		for counter, n := range h.Values {
-			sum.values[counter] += n
+		for counter := range a.Lower {
+			f := a.HolderFigure(h, counter)
+			if known {
+				f = f.Plus(sum.values[counter])
+			} else if isGroup {
+				f = f.Plus(a.RestFigure(counter))
+			}
+			sum.values[counter] = f
 		}
+		sum.branches++
 		sums[sum.name] = sum
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b source) int {
-		return cmp.Or(cmp.Compare(b.values[by], a.values[by]), cmp.Compare(a.name, b.name))
+		return cmp.Or(cmp.Compare(b.values[by].Value(), a.values[by].Value()), cmp.Compare(a.name, b.name))
 	})
 }
 
@@ -89,34 +87,28 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	}
 	var totals [][]string
 	for _, counter := range counters {
-		total := figure(counter, exactly(a.Lower[counter]), a.Coverage)
-		if a.Status != client.Exact && total != unknown {
-			total = amount(counter, a.Lower[counter], down)
+		total := figure(counter, a.Figure(counter))
+		if a.Status != client.Exact { // the heading is the mark
+			total = strings.TrimPrefix(total, marked(client.BoundedFigure, ""))
 		}
 		totals = append(totals, []string{total, counter})
 	}
 	for _, r := range ratios {
-		if value := r.of(client.Item{HitRatio: a.HitRatio, ByteHitRatio: a.ByteHitRatio}); value != nil && a.Status == client.Exact && len(a.WrittenOff) == 0 {
-			totals = append(totals, []string{share(*value, 1), r.name})
-		} else if value != nil {
-			totals = append(totals, []string{about + share(*value, 1), r.name})
+		if value := r.of(client.Item{HitRatio: a.HitRatio, ByteHitRatio: a.ByteHitRatio}); value != nil {
+			totals = append(totals, []string{percentage(a.RatioFigure(value)), r.name})
 		}
 	}
 	s := opening + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
 
-	all := allCounted(q.By, a.Status, a.Coverage)
-	breakdown := func(heading string, list []source, whole bool, name func(source) string) string {
+	whole := a.Figure(q.By)
+	breakdown := func(heading string, list []source, name func(source) string) string {
 		var rows [][]string
 		for _, src := range list[:min(limit, len(list))] {
 			var row []string
 			for _, counter := range counters {
-				bounds := client.Bounds{Lower: src.values[counter]}
-				if whole && !src.missing {
-					bounds = exactly(bounds.Lower)
-				}
-				row = append(row, figure(counter, bounds, src.coverage))
+				row = append(row, figure(counter, src.values[counter]))
 			}
-			rows = append(rows, append(row, shareOf(float64(src.values[q.By]), float64(a.Lower[q.By]), all), name(src)))
+			rows = append(rows, append(row, percentage(client.Share(src.values[q.By], whole)), name(src)))
 		}
 		header := strings.Split(strings.ToUpper(strings.Join(counters, "\t")), "\t")
 		s := "\n" + p.table(strings.Repeat("r", len(counters)+1), append(header, "SHARE", strings.ToUpper(heading)), rows)
@@ -126,22 +118,19 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		return s
 	}
 	if slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Labels[group] != "" }) {
-		groups := sources(a, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") },
-			func(client.Holder) client.Coverage { return a.Coverage })
-		// The answer does not have the labels of a branch that is missing or has a loss, so it may belong to any group.
-		s += breakdown(group, groups, a.Status == client.Exact, func(g source) string {
+		groups := sources(a, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") }, true)
+		s += breakdown(group, groups, func(g source) string {
 			return fmt.Sprintf("%s (%s)", g.name, counted(g.branches, "branch", "branches"))
 		})
 	}
 	if len(a.Holders) == 0 {
 		s += "\n" + p.paragraph(plain, noSuchKey(a.Of, a.ByPath))
 	} else {
-		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) },
-			func(h client.Holder) client.Coverage { return atBranch(a.Coverage, h.Branch) })
-		s += breakdown("branch", branches, true, func(b source) string { return b.name })
+		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) }, false)
+		s += breakdown("branch", branches, func(b source) string { return b.name })
 	}
 	s += "\n"
-	if !all && len(a.Holders) > 0 {
+	if whole.Kind() != client.ExactFigure && len(a.Holders) > 0 {
 		s += p.paragraph(plain, shareNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now)) + p.MissingBranches(a.Missing)
@@ -156,7 +145,7 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 	for _, h := range a.Holders {
 		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
 		for _, counter := range counters {
-			row = append(row, countCell(counter, h.Values[counter], atBranch(a.Coverage, h.Branch)))
+			row = append(row, countCell(a.HolderFigure(h, counter)))
 		}
 		rows = append(rows, slices.Concat(row, []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+func exactly(n client.Count) client.Bounds { return client.Bounds{Lower: n, Upper: &n} }
+
 func wantParts(t *testing.T, page string, parts ...string) {
 	t.Helper()
 	for _, part := range parts {
@@ -35,6 +37,19 @@ func TestAReportMarksWhatIsStoredOrMissing(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantParts(t, csv.String(), "2026-12,branch,b,,stored,20,", "2026-12,branch,c,,incomplete,,", `2026-12,object,'=\u202e,,incomplete,7,`, "2025-12,branch,a,,exact,10,")
+}
+
+func TestTheFleetIsComparedWithTheFleetAndNotWithAGroupThatHasNoName(t *testing.T) {
+	month := func(each client.Count) *client.Report {
+		row := func(name string, n int) client.ReportRow {
+			return client.ReportRow{Name: name, Branches: n, Counts: map[string]client.Count{"requests": each * client.Count(n)}}
+		}
+		return &client.Report{Counters: []string{"requests"}, Top: client.ReportTop{By: "requests"}, Total: row("", 3), Groups: []client.ReportRow{row("north", 2), row("", 1)}}
+	}
+	r := month(260)
+	r.Before = month(250)
+	wantParts(t, Page{}.Report(nil, r, 10), "260 - - 250 +4% (none) (1 branch)", "780 - - 750 +4% all (3 branches)")
+	wantParts(t, Page{}.Report(nil, r, 1), "780 - - 750 +4% all (3 branches) These are the first 1 of 2")
 }
 
 func TestTrafficComparesRatesOnlyWhereBothWindowsAreWhole(t *testing.T) {

@@ -17,34 +17,25 @@ const sourcesShown = 10
 func (p Page) sources(a *client.Answer, limit int) (s string) {
 	for _, label := range slices.Sorted(maps.Keys(a.Sources)) {
 		all := a.Sources[label]
-		var whole float64
-		for _, source := range all {
-			whole += source.Traffic
+		var whole client.Figure[float64]
+		for i, source := range all {
+			if f := a.SourceFigure(label, source); i == 0 {
+				whole = f
+			} else {
+				whole = whole.Plus(f)
+			}
 		}
 		var rows [][]string
 		for _, source := range all[:min(limit, len(all))] {
-			// A sum of seven digits beyond 2^63 is only ever shown rounded.
-			bounds, name := client.Bounds{Lower: client.Count(min(source.Traffic, 1<<63))}, cmp.Or(source.Value, "(none)")
-			// The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
-			lacks := func(m client.Missing) bool { return m.Answered() && (label != "name" || m.Branch == source.Value) }
-			if source.Missing == 0 && !slices.ContainsFunc(a.Missing, lacks) {
-				bounds = exactly(bounds.Lower)
-			}
+			name := cmp.Or(source.Value, "(none)")
 			switch {
 			case source.Missing > 0:
 				name += fmt.Sprintf(" (%s of %s missing)", grouped(source.Missing), counted(source.Branches, "branch", "branches"))
 			case label != "name":
 				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
 			}
-			coverage := a.Coverage
-			if label == "name" {
-				coverage = atBranch(coverage, source.Value)
-			}
-			sum := figure(a.By, bounds, coverage)
-			if a.TrafficIsEstimate { // it is then no lower bound either
-				sum = about + figure(a.By, exactly(bounds.Lower), client.Coverage{})
-			}
-			rows = append(rows, []string{sum, shareOf(source.Traffic, whole, allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate), name})
+			sum := a.SourceFigure(label, source)
+			rows = append(rows, []string{figure(a.By, sum), percentage(client.Share(sum, whole)), name})
 		}
 		s += "\n" + p.table("rr", []string{"ABOUT", "SHARE", strings.ToUpper(label)}, rows)
 		if len(rows) < len(all) {

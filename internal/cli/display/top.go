@@ -17,24 +17,23 @@ const sampleNote = "Shares and sources are estimates: a branch has put the filte
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	verdict, brief := p.verdict(a), p.isBrief(a)
-	a = compared(a)
 	subject := measure(a) + p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until)
 	title := fmt.Sprintf("Top %s by %s", grouped(a.K), subject)
 	s := p.paragraph(bold, title)
-	all, style := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate, good
+	whole, style := a.TrafficFigure(), good
 	columns := []column{
-		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
-		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
+		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, a.RankedFigure(it)) }},
+		{"SHARE", func(it client.Item) string { return percentage(client.Share(a.RankedFigure(it), whole)) }},
 	}
 	if a.Sort == client.ByRise {
-		columns = []column{{"RISE", func(it client.Item) string { return amount(a.By, it.Lower, nearest) }}}
+		columns = []column{{"RISE", func(it client.Item) string { return figure(a.By, a.RankedFigure(it)) }}}
 	}
 	align := strings.Repeat("r", 1+len(columns))
 	if a.Status != client.Exact {
 		if a.Sort != client.ByRise {
 			columns = incompleteColumns(a)
 		} else if a.Answered != nil && !a.Unproven() {
-			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
+			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, a.AnsweredFigure(it)) }}}
 		}
 		lead := Lead(a)
 		if lead != "" {
@@ -48,7 +47,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	}
 	hasShares, others := len(columns) > 1 && columns[1].title == "SHARE", append(compareColumns(a), alsoColumns(q, a)...)
 	align, columns = align+strings.Repeat("r", len(others)), append(columns, others...)
-	header, rows, marked := []string{"RANK"}, make([][]string, min(limit, len(a.Items))), false
+	header, rows, hasEstimate := []string{"RANK"}, make([][]string, min(limit, len(a.Items))), false
 	for _, c := range columns {
 		header = append(header, c.title)
 	}
@@ -59,7 +58,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 			rows[i] = append(rows[i], c.cell(item))
 		}
 		rows[i] = append(rows[i], item.Key)
-		marked = marked || slices.ContainsFunc(others, func(c column) bool { return strings.HasPrefix(c.cell(item), about) })
+		hasEstimate = hasEstimate || slices.ContainsFunc(others, func(c column) bool { return strings.HasPrefix(c.cell(item), about) })
 	}
 
 	if turnout := Turnout(a); turnout != "" && !brief {
@@ -103,15 +102,15 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		has := "has"
 		if a.Sort == client.ByRise {
 			has = "has risen by"
-		} else if mayBeShort(a.By, a.Coverage) {
+		} else if a.Figure(a.By, client.Bounds{Upper: a.UnlistedUpper}).Upper() == nil {
 			has = "is known to have"
 		}
 		s += fmt.Sprintf("No other %s %s more than %s.\n", kind, has, most)
 	}
-	if marked && len(a.Missing) > 0 && !brief {
+	if hasEstimate && len(a.Missing) > 0 && !brief {
 		s += p.paragraph(plain, aboutNote)
 	}
-	if !all && !brief && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
+	if whole.Kind() != client.ExactFigure && !brief && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
 		s += p.paragraph(plain, shareNote)
 	}
 	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, verdict) + p.MissingBranches(a.Missing)
@@ -158,7 +157,6 @@ func (p Page) Progress(q client.Progress) string {
 // that is incomplete or has a loss is one row of nothing else. The counters of also follow, then the ratios, the caveats, the turnout, and any comparison.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
-	a = compared(a)
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
 	rows := [][]string{append([]string{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}, coverageHeader...)}
 	common := append([]string{string(a.Status), measure(a), stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}, coverageCells(a.Coverage)...)

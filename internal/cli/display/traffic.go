@@ -38,10 +38,10 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	shown := t.Groups[:min(limit, len(t.Groups))]
 	// In a comparison each group has three rows.
 	add := func(g client.Group, name string, before func(*client.Traffic) client.Group) {
-		rows = append(rows, append(cells(g), name))
+		rows = append(rows, append(cells(t, g), name))
 		if t.Before != nil {
 			old := before(t.Before)
-			rows = append(rows, append(cells(old), "  before"), append(groupChanges(t, g, old, len(header)), "  change"))
+			rows = append(rows, append(cells(t.Before, old), "  before"), append(groupChanges(t, g, old, len(header)), "  change"))
 		}
 	}
 	for i, g := range shown {
@@ -98,12 +98,9 @@ func fetchingNote(groups []client.Group) string {
 func groupChanges(t *client.Traffic, now, before client.Group, cells int) []string {
 	row := make([]string, cells)
 	for i, counter := range slices.Sorted(maps.Keys(t.Total.Counters)) {
-		isWhole := func(g client.Group) bool {
-			return g.Answered > 0 && g.Missing+g.LateStart+g.WrittenOff == 0 && !slices.Contains(g.PartlyCounted, counter)
-		}
 		row[i] = unknown
-		if isWhole(now) && isWhole(before) {
-			row[i] = changeBetween(now.Counters[counter].Lower, before.Counters[counter].Lower, t.Before.Seconds/t.Seconds, "")
+		if f, old := t.Figure(now, counter), t.Before.Figure(before, counter); min(f.Kind(), old.Kind()) == client.ExactFigure && now.LateStart+before.LateStart == 0 {
+			row[i] = changeBetween(f.Value(), old.Value(), t.Before.Seconds/t.Seconds, client.ExactFigure)
 		}
 	}
 	return row
@@ -126,18 +123,8 @@ var groupRatios = []struct {
 	{"link_share", func(g client.Group) *float64 { return g.LinkShare }},
 }
 
-// coverageOfGroup has what figure needs to know of a group.
-func coverageOfGroup(g client.Group) client.Coverage {
-	coverage := client.Coverage{LateStart: &client.LateStart{NothingCounted: g.Answered == 0 || g.NothingCounted}, PartlyCounted: map[string]client.PartialCount{}}
-	for _, counter := range g.PartlyCounted {
-		coverage.PartlyCounted[counter] = client.PartialCount{}
-	}
-	coverage.WrittenOff = make([]client.WriteOff, g.WrittenOff) // only their number matters to a figure
-	return coverage
-}
-
 // trafficColumns returns a column for each counter, and for each ratio that some group has.
-func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group) []string) {
+func trafficColumns(t *client.Traffic) (header []string, cells func(window *client.Traffic, g client.Group) []string) {
 	counters, ratios := slices.Sorted(maps.Keys(t.Total.Counters)), groupRatios[:0:0]
 	for _, counter := range counters {
 		header = append(header, strings.ToUpper(counter))
@@ -150,21 +137,12 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 	if t.Total.FetchingNow != nil {
 		header = append(header, "FETCHING_NOW")
 	}
-	return header, func(g client.Group) (row []string) {
+	return header, func(window *client.Traffic, g client.Group) (row []string) {
 		for _, counter := range counters {
-			row = append(row, figure(counter, g.Counters[counter], coverageOfGroup(g)))
+			row = append(row, figure(counter, window.Figure(g, counter)))
 		}
 		for _, r := range ratios {
-			switch value := r.of(g); {
-			case value == nil:
-				row = append(row, "-")
-			case *value > 1: // a download that began before the window, or a rate in the roster that is too low
-				row = append(row, "over 100%")
-			case g.Missing > 0 || g.LateStart > 0 || g.WrittenOff > 0:
-				row = append(row, fmt.Sprintf("%s%.1f%%", about, 100**value))
-			default:
-				row = append(row, fmt.Sprintf("%.1f%%", 100**value))
-			}
+			row = append(row, shortPercentage(window.RatioFigure(g, r.of(g))))
 		}
 		if now := g.FetchingNow; now != nil {
 			row = append(row, fmt.Sprintf("%s%.0f%%", about, 100*now.LinkShare))
@@ -187,7 +165,7 @@ func TrafficRows(t *client.Traffic) [][]string {
 	for _, g := range t.Groups {
 		row := append([]string{g.Name}, labelValues(g.Labels, labels)...)
 		for _, counter := range counters {
-			row = append(row, countCell(counter, g.Counters[counter].Lower, coverageOfGroup(g)))
+			row = append(row, countCell(t.Figure(g, counter)))
 		}
 		for _, r := range groupRatios {
 			var cell string

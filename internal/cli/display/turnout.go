@@ -120,8 +120,8 @@ func incompleteColumns(a *client.Answer) (columns []column) {
 			rounded = down
 		}
 		columns = append(columns,
-			column{"ANSWERED", func(it client.Item) string { return roundedFigure(a.By, *it.AmongAnswered, a.Coverage, rounded) }},
-			column{"SHARE", func(it client.Item) string { return shareOf(float64(it.AmongAnswered.Lower), t.Traffic, false) }})
+			column{"ANSWERED", func(it client.Item) string { return roundedFigure(a.By, a.AnsweredFigure(it), rounded) }},
+			column{"SHARE", func(it client.Item) string { return percentage(client.Share(a.AnsweredFigure(it), a.TrafficFigure())) }})
 		if !hasBounds {
 			return columns
 		}
@@ -129,10 +129,10 @@ func incompleteColumns(a *client.Answer) (columns []column) {
 	return append(columns,
 		column{"AT LEAST", func(it client.Item) string { return amount(a.By, it.Lower, down) }},
 		column{"AT MOST", func(it client.Item) string {
-			if _, partly := a.PartlyCounted[a.By]; partly {
-				return unknown // the bound holds only for what was counted
-			} else if it.Upper == nil {
+			if it.Upper == nil {
 				return "unbounded"
+			} else if a.RankedFigure(it).Upper() == nil {
+				return unknown // the bound holds only for what was counted
 			}
 			return amount(a.By, *it.Upper, up)
 		}})

@@ -12,18 +12,6 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// mayBeShort reports whether a counter's sums may be below the traffic of the branches that answered.
-func mayBeShort(counter string, coverage client.Coverage) bool {
-	_, partly := coverage.PartlyCounted[counter]
-	return partly || len(coverage.WrittenOff) > 0
-}
-
-// atBranch returns a coverage without the other branches' losses, which cannot change this one's figures.
-func atBranch(coverage client.Coverage, branch string) client.Coverage {
-	coverage.WrittenOff = slices.DeleteFunc(slices.Clone(coverage.WrittenOff), func(w client.WriteOff) bool { return w.Branch != branch })
-	return coverage
-}
-
 // lateStarters is how many branches began to count late. One that has lost its early batches did not.
 func lateStarters(coverage client.Coverage) int {
 	if late := coverage.LateStart; late != nil {

@@ -43,13 +43,13 @@ func TestTheExportBoundsNoEarlierCountAfterALateStart(t *testing.T) {
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	exactly := func(n client.Count) *client.Bounds { return &client.Bounds{Lower: n, Upper: &n} }
-	a := client.Answer{Status: client.Exact, By: "requests", Before: &client.Earlier{LateStart: &client.LateStart{Branches: 1}},
+	a := client.Answer{Status: client.Exact, By: "requests", Missing: []client.Missing{}, Before: &client.Earlier{LateStart: &client.LateStart{Branches: 1}},
 		Items: []client.Item{{Rank: 1, Key: "/a", Total: exactly(84).Upper, Lower: 84, Upper: exactly(84).Upper, Certain: true, Before: exactly(1)}}}
-	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",1,,") {
+	if file := b.call("csv.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",1,,") {
 		t.Error(file)
 	}
 	a.Sort, a.Before.LateStart, a.Items[0].Now = client.ByRise, nil, exactly(85)
-	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",85,85,1,1,") {
+	if file := b.call("csv.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",85,85,1,1,") {
 		t.Error(file)
 	}
 }

@@ -41,7 +41,7 @@ func TestTheExportSaysHowManyBranchesAreNotFed(t *testing.T) {
 	b.open(startPretend(t, "").url + "?view=top")
 	a := client.Answer{Status: client.Exact, By: "requests", Items: []client.Item{{Rank: 1, Key: "/a"}}}
 	a.NotFed = []string{"leeds", "york"}
-	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, ",not_fed,unverified,gaps,bytes_served,") || !strings.Contains(file, "Z,,2,,0,0,") {
+	if file := b.call("csv.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, ",not_fed,unverified,gaps,bytes_served,") || !strings.Contains(file, "Z,,2,,0,0,") {
 		t.Error(file)
 	}
 }
@@ -50,11 +50,11 @@ func TestASumThatRestsOnASampleIsMarked(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
-	a := client.Answer{Status: client.Exact, By: "requests", TrafficIsEstimate: true}
-	if share := b.call("format.js", "m.shareOf", time.Now(), 70, 100, a.By, a); share != "≈ 70.00%" {
+	a := client.Answer{Status: client.Exact, By: "requests", TrafficIsEstimate: true, AllTraffic: 2_500_000}
+	if share := b.call("figure.js", `(a) => m.percentage(m.shareOf(m.ofTop.ranked(a, {lower: "1750000", upper: "1750000"}), m.ofTop.traffic(a)))`, time.Now(), a); share != "≈ 70.00%" {
 		t.Errorf("the share is %q", share)
 	}
-	if sum := b.call("format.js", "m.trafficFigure", time.Now(), 2_500_000, true, a); sum != "≈ 2.5 million" {
+	if sum := b.call("figure.js", "(a) => m.trafficFigure(a.by, m.ofTop.traffic(a))", time.Now(), a); sum != "≈ 2.5 million" {
 		t.Errorf("the sum is %q", sum)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
@@ -19,8 +20,9 @@ func (p *pretend) report(r *http.Request) any {
 			n := each * client.Count(branches)
 			return client.ReportRow{Name: name, Branches: branches, HitRatio: new(0.875), Counts: map[string]client.Count{"bytes_saved": n, "requests": n / 1e5}}
 		}
+		since, _ := time.Parse("2006-01", name)
 		report := &client.Report{
-			Month: name, Zone: "Europe/Berlin", Counters: []string{"requests", "bytes_saved"}, Group: "region", Missing: []client.Missing{},
+			Month: name, Zone: "UTC", Since: since, Until: since.AddDate(0, 1, 0), Counters: []string{"requests", "bytes_saved"}, Group: "region", Missing: []client.Missing{},
 			Total: row("", len(p.branches)), Groups: []client.ReportRow{row("r00", 50), row("r01", 20)},
 			Top: client.ReportTop{Status: client.Stored, By: "bytes_saved", Objects: []client.ReportObject{{Key: "/<b>\u202e.mp4", Value: each, Stored: true}}},
 		}
@@ -52,7 +54,7 @@ func TestAMonthsReportSaysWhatIsStoredAndWhoIsMissing(t *testing.T) {
 	b.see("#report td.key", `/<b>\u202e.mp4`)
 
 	b.choose("#report-against", "1y")
-	b.see("#report .card:last-child tbody", "b0000 2.000 GB +100% 87.5% 20,000 b0001 stored 2.000 GB +100% 87.5% 20,000 b0002 incomplete ≥ 2.000 GB ≈ +100% ≈ 87.5%")
+	b.see("#report .card:last-child tbody", "b0000 2.000 GB 1.000 GB +100% 87.5% 20,000 b0001 stored 2.000 GB 1.000 GB +100% 87.5% 20,000 b0002 incomplete ≥ 2.000 GB 1.000 GB ≈ +100% ≈ 87.5%")
 	b.await("location.search", "view=report&month=2026-12&against=1y")
 	b.photograph("report")
 

@@ -218,10 +218,10 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		}
 		var file strings.Builder
 		display.CSV(&file, display.TopRows(&a, now, also...))
-		if got := b.call("format.js", "m.csv", now, a, also); got != file.String() {
+		if got := b.call("csv.js", "m.csv", now, a, also); got != file.String() {
 			t.Fatalf("the console exports\n%s\nand the command line\n%s", got, &file)
 		}
-		a.PartlyCounted, a.Answered, a.Sort = nil, nil, "" // or the table would have no upper bounds to compare
+		a.PartlyCounted, a.WrittenOff, a.LateStart, a.Answered, a.Sort = nil, nil, nil, nil, "" // or the table would have no upper bounds to compare
 		table := strings.Join(strings.Fields(display.Page{Now: now}.Top(client.Question{}, &a, a.K)), " ")
 		for _, item := range a.Items {
 			if got := b.call("format.js", `(i) => [i.rank, m.size(i.lower, "down"), m.size(i.upper, "up")].join(" ")`, now, item); !strings.Contains(table, got) {

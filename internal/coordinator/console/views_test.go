@@ -106,7 +106,7 @@ func TestTheOverviewsChartRenewsAndGivesItsTime(t *testing.T) {
 	b.see("#panels .over-time", "1 branch missing")
 }
 
-func TestTheOverviewsRowsAreOfTheBranchesThatAnswered(t *testing.T) {
+func TestTheOverviewsRowsAreLowerBoundsWithRatiosOfTheBranchesThatAnswered(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)
 	fleet := launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks})
@@ -117,7 +117,7 @@ func TestTheOverviewsRowsAreOfTheBranchesThatAnswered(t *testing.T) {
 	b.open(fleet.CoordinatorURLs[0] + "?period=all")
 	b.see("#panels table", "10 B 50.00%")
 	fleet.Branches[1].Kill()
-	b.see("#panels table", "9 B ≈ 90.00%")
+	b.see("#panels table", "≥ 10 B ≈ 90.00%")
 	b.await(`document.querySelector("#panels thead").textContent`, "Bytes saved")
 }
 

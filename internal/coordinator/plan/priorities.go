@@ -149,7 +149,7 @@ func (f *forecast) priorities(old []uint64) []uint64 {
 func (q *Query) encode(g *Guess) {
 	old, next := g.encoding.For(g.names), q.nextUnits(g.encoding).For(g.names)
 	// Totals that lack some branches would make winners look like losers. A rise is too fickle to be foreseen.
-	if len(q.lacking) == 0 && q.Rises == 0 {
+	if len(q.lacking) == 0 && !q.Selection.Rises() {
 		g.forecast = q.nextForecast(g.forecast, g.names)
 		next.Priorities = g.forecast.priorities(old.Priorities)
 		g.forecast.spared = q.sparedShare(next, g.exactFrom(q.k), g.forecast.spared)

@@ -7,6 +7,7 @@ const mostRetries = 15;
 // What a coordinator knows without asking a branch is late after lateMillis, and is given up after silentMillis.
 const lateMillis = 5000;
 const silentMillis = 30_000;
+const retryMillis = 2000;
 
 // askForToken resolves to whether the operator gave one.
 export function askForToken() {
@@ -48,6 +49,9 @@ export async function get(path, values = {}, signal, timed = (attempt) => attemp
   }
 }
 
+// peek is get for what a page renews unasked, and so never asks for a token.
+export const peek = (path, signal) => getWithToken(path, {}, signal);
+
 async function getWithToken(path, values, signal) {
   for (let retries = 0; ; ) {
     const token = sessionStorage.getItem("token");
@@ -56,7 +60,7 @@ async function getWithToken(path, values, signal) {
       throw signal?.aborted ? error : new Unanswered("The coordinator cannot be reached.");
     });
     byId("token-refused").hidden = true;
-    if (reply.ok) return values.format === "csv" ? reply.blob() : reply.json();
+    if (reply.ok) return reply.json();
     const problem = await reply.json().catch(() => ({}));
     const message = problem.detail ?? problem.title ?? `The coordinator replied with HTTP ${reply.status}.`;
     const pause = Number(reply.headers.get("Retry-After"));
@@ -106,10 +110,11 @@ export async function poll(path, signal, late) {
 
 // keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
 // It then tells refresh that it has slept, since what is on show may be hours old.
+// If refresh returns false it has failed, and is soon called again, so that a warning ends with its cause.
 export async function keepFresh(signal, millis, refresh) {
   for (let first = true, slept = false; !signal.aborted; first = false) {
-    await refresh({ first, slept });
-    await new Promise((wake) => setTimeout(wake, millis));
+    const failed = await refresh({ first, slept }) === false;
+    await new Promise((wake) => setTimeout(wake, failed ? retryMillis : millis));
     slept = document.hidden;
     if (slept) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
   }

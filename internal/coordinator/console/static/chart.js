@@ -1,8 +1,10 @@
 // The history of a key, a prefix or all traffic, as a column for each period.
 import { keepFresh, watched } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
-import { amount, asOf, counted, figure, grouped, hasLoss, lateStarters, mayBeShort, moment, safe, words } from "./format.js";
+import { bounded, exact, figure, ofItem } from "./figure.js";
+import { asOf, counted, grouped, hasLoss, lateStarters, moment, safe, words } from "./format.js";
 import { allClosures, allLosses, coverageNotes } from "./verdict.js";
+import { zoneNote } from "./window.js";
 
 const periods = { "5m": "5 minutes", hour: "By hour", day: "By day", month: "By month" };
 const points = { "5m": "24", hour: "24", day: "14", month: "13" };
@@ -43,12 +45,12 @@ const monthOf = ({ since, until }) => new Date((Date.parse(since) + Date.parse(u
 
 function chart({ points, period, branches, zone = "UTC" }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
-  const whole = (p) => p.status === "exact" && !mayBeShort(by, p);
   const before = (p) => p.status === "exact" && p.late_start?.nothing_counted && !hasLoss(p);
+  const whole = (p) => ofItem.count(p, by).kind === exact || before(p);
   // Hatching needs room above the tallest column.
   const scale = Number(largest) * (points.every(whole) ? 1 : 1.15);
   const describe = (p) => {
-    const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
+    const value = figure(by, ofItem.count(p, by));
     const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
     const late = lateStarters(p) > 0 && !before(p) ? `; ${counted(lateStarters(p), "branch", "branches")} began counting late` : "";
     const doubts = `${hasLoss(p) ? "; some counts were written off" : ""}${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
@@ -65,8 +67,8 @@ function chart({ points, period, branches, zone = "UTC" }, by) {
   const columns = el("div.chart", points.map(column));
   arrowKeys(columns, ".column");
   const notes = [
-    largest > 0n ? `The tallest is ${points.every(whole) ? amount(by, largest) : `≥ ${amount(by, largest, "down")}`}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
-    ["day", "month"].includes(period) && `Days start at midnight ${zone}.`,
+    largest > 0n ? `The tallest is ${figure(by, { kind: points.every(whole) ? exact : bounded, value: largest })}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
+    ["day", "month"].includes(period) && zoneNote(zone, [...points.map((p) => p.since), points.at(-1).until]),
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
     ...coverageNotes({ ...allClosures(points), written_off: allLosses(points), removed: points[0].removed }, branches),

@@ -1,21 +1,15 @@
 // Comparing two windows, as in compare.go of the Go package display.
 import { isComparable } from "./earlier.js";
-import { amount, counted, grouped, moment } from "./format.js";
-
-// isUnproven reports whether every branch answered, and some are listed only because they leave a ranking by rise open.
-export const isUnproven = ({ missing }) => Boolean(missing[0]?.unproven);
+import { changeBetween, ofTop } from "./figure.js";
+import { amount, counted, grouped, isUnproven, moment } from "./format.js";
 
 // change compares an item's rates in the two windows, or else those at the branches that answered, which is marked.
 export function change(answer, item) {
   const { by, before: earlier } = answer;
   const some = answer.missing.length > 0 && !isUnproven(answer);
-  if (!isComparable(answer) || some && !item.answered) return "unknown";
-  const [now, before] = (some ? [item.answered.values[by], item.answered.before] : [(item.now ?? item).lower, item.before.lower]).map(Number);
-  const mark = some ? "≈ " : "";
-  if (before === 0) return now === 0 ? "unknown" : `${mark}new`;
-  const factor = (now * earlier.length_ratio) / before;
-  const percent = Math.round(100 * factor) - 100;
-  return mark + (factor >= 10 ? `×${grouped(Math.min(Math.round(factor), 1e15))}` : `${percent < 0 ? "" : "+"}${percent}%`);
+  if (!isComparable(answer) || answer.missing.length > 0 && !item.answered) return "unknown";
+  const [now, before] = some ? [item.answered.values[by], item.answered.before] : [(item.now ?? item).lower, item.before.lower];
+  return changeBetween(now, before, earlier.length_ratio, Math.min(ofTop.count(answer, by, item.now ?? item).kind, ofTop.earlier(answer, item).kind));
 }
 
 export function earlierNote({ before: { since, until, length_ratio }, sort }) {

@@ -1,5 +1,6 @@
 // The page is built from elements and text nodes, never from markup.
-import { grouped, leftOutAsClosed, safe, shareOf } from "./format.js";
+import { estimated, percentage, shareOf } from "./figure.js";
+import { grouped, leftOutAsClosed, safe } from "./format.js";
 
 /** @returns {any} since only the markup says which kind of element it is */
 export const byId = (id) => document.getElementById(id);
@@ -51,10 +52,17 @@ export const banner = (kind, word, ...rest) => el(`div.banner.${kind}`, el("stro
 export const caveat = (notes) => notes.length > 0 && (notes[0].startsWith(leftOutAsClosed) && notes.length === 1
   ? banner("enough", "Open branches", notes) : banner("incomplete.caveat", "Not all counted", notes.join(" ")));
 
-// shareFigure is shareOf, with its mark explained.
-export function shareFigure(part, sum, counter, answer) {
-  const text = shareOf(part, sum, counter, answer);
-  return set(el("span.soft", text), text.startsWith("≈") && { title: answer.traffic_is_estimate ? "Of a sum that rests on a sample of some branches' smallest keys" : "Of what was counted at the branches that answered" });
+// shareFigure writes a part of a sum, and explains its mark.
+export function shareFigure(part, whole) {
+  const f = shareOf(part, whole);
+  return set(el("span.soft", percentage(f)), f.kind === estimated && { title: whole.kind === estimated ? "Of a sum that rests on a sample of some branches' smallest keys" : "Of what was counted at the branches that answered" });
+}
+
+export function saveCSV(name, text) {
+  // Without the byte order mark, some spreadsheets misread UTF-8.
+  const href = URL.createObjectURL(new Blob(["\ufeff", text], { type: "text/csv" }));
+  set(el("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
 }
 
 export const tally = (label, figure, kind) => el(kind ? `div.card.${kind}` : "div.card", el("span.note", label), el("strong", figure));

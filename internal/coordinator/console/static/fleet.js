@@ -21,7 +21,7 @@ const mostGroups = 250;
 // noLabel stands in the address for a map without groups.
 const noLabel = "(none)";
 
-const conditions = ["down", "behind", "warned", "closed", "up"];
+const conditions = ["down", "behind", "warned", "up", "closed"];
 const stateOf = (b) => (isOffAndClosed(b) ? "closed" : b.state);
 const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : stateOf(b));
 const kbps = (b) => b.measured_kbps || b.kbps;
@@ -84,6 +84,7 @@ export function showFleet(fleet, state, signal) {
       draw();
     } catch (error) {
       if (!signal.aborted) showOutdated(error);
+      return false;
     }
   });
 }
@@ -145,7 +146,7 @@ function drawTallies() {
     tally("Branches", grouped(branches.length)),
     count("Up", "up", (b) => b.state === "up"),
     count("Down", "down", (b) => stateOf(b) === "down"),
-    branches.some(isOffAndClosed) && count("Closed", "", isOffAndClosed),
+    branches.some((b) => b.closed) && count("Closed", "", (b) => b.closed),
     count("Behind", "behind", (b) => b.state === "behind"),
     count("With warnings", "warned", (b) => b.warnings?.length));
 }
@@ -191,7 +192,7 @@ function drawMap() {
     all.length > groups.length && el("span", `Of ${grouped(all.length)} groups, these ${groups.length} have the most branches out.`));
 
   const cell = ([b, ...others]) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
-    title: safe([b, ...others].map((m) => `${m.name}: ${stateOf(m)}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
+    title: safe([b, ...others].map((m) => `${m.name}: ${stateOf(m)}${m.closed && !isOffAndClosed(m) ? " but closed" : ""}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
     onclick(event) {
       if (!scale?.by || others.length > 0) return;
       event.stopPropagation();
@@ -226,14 +227,14 @@ function markChosenGroup() {
 
 // matcher reads the filter. Labels go as in a question, and of other words with commas between, any one will do.
 function matcher(text) {
-  const labelsOf = (b) => Object.entries({ ...b.labels, name: b.name }).map(([label, value]) => `${label}=${value}`.toLowerCase());
+  const labelsOf = (b) => Object.entries({ ...(!b.closed && { open: "now" }), ...b.labels, name: b.name }).map(([label, value]) => `${label}=${value}`.toLowerCase());
   if (text.includes("=")) {
     const wanted = [...Map.groupBy(splitWhere(text.toLowerCase(), knownLabels), (term) => term.split("=")[0]).values()];
     return (b) => wanted.every((terms) => /^[^=]*!=/.test(terms[0]) !== labelsOf(b).some((label) => terms.some((term) => term.replace(/^([^=]*)!=/, "$1=") === label)));
   }
   const typed = text.toLowerCase().split(/\s*,\s*/).filter(Boolean);
   return (b) => {
-    const terms = [stateOf(b), b.version?.toLowerCase() ?? "", ...labelsOf(b).map((label) => label.replace(/^name=/, "")), ...(b.warnings ?? []).map((w) => w.code)];
+    const terms = [stateOf(b), b.closed ? "closed" : "", b.version?.toLowerCase() ?? "", ...labelsOf(b).map((label) => label.replace(/^name=/, "")), ...(b.warnings ?? []).map((w) => w.code)];
     return typed.length === 0 || typed.some((word) => terms.some((term) => term.includes(word)));
   };
 }
@@ -246,7 +247,7 @@ function drawList(again = false) {
   const link = (b) => set(el("a", b.name), { href: address.link(topKeysOf(b)), onclick: (event) => address.follow(event, topKeysOf(b)) });
   const row = (b) => el("tr",
     el("td", link(b)),
-    el("td", el(`span.tag.${stateOf(b)}`, stateOf(b))),
+    el("td", el(`span.tag.${stateOf(b)}`, stateOf(b)), b.closed && !isOffAndClosed(b) && [" ", el("span.tag.closed", "closed")]),
     el("td.soft", Object.values(b.labels ?? {}).filter((value) => value !== b.name).join(", ")),
     chosen ? Object.values(figures).map((scale) => el(scale === chosen ? "td.number.chosen" : "td.number", figureOf(scale, b))) : healthCells(b));
   const sortBy = ([value, { title }]) => set(el("th.number", set(el("button.quiet", title), { onclick: () => choose(value) })), { ariaSort: value === colour.value ? "other" : null });

@@ -1,6 +1,5 @@
 // Figures and text for people, as in the Go package display. Counts stay
 // strings or BigInts, since they pass 2^53.
-import { compared } from "./earlier.js";
 
 // safe spells out every character that would not simply show as itself.
 export const safe = (text) =>
@@ -13,6 +12,9 @@ export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`
 
 // hasAnswered reports whether a missing branch counts with what it has.
 export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
+
+// isUnproven reports whether every branch answered, and some are listed only because they leave a ranking by rise open.
+export const isUnproven = ({ missing }) => Boolean(missing?.[0]?.unproven);
 
 // someNames joins the names of the first few branches of a list.
 export const someNames = (list, most, between) =>
@@ -37,31 +39,8 @@ export const isPartly = (counter, { partly_counted = {} }) => Object.hasOwn(part
 
 export const hasLoss = ({ written_off = [] }) => written_off.length > 0;
 
-// mayBeShort reports whether a counter's sums may be below the traffic of the branches that answered.
-export const mayBeShort = (counter, coverage) => isPartly(counter, coverage) || hasLoss(coverage);
-
-// atBranch returns an answer without the other branches' losses, which cannot change this one's figures.
-export const atBranch = (answer, branch) => ({ ...answer, written_off: answer.written_off?.filter((w) => w.branch === branch) });
-
 // lateStarters is how many branches began to count late. One that has lost its early batches did not.
 export const lateStarters = ({ late_start: late }) => (late ? late.branches - (late.written_off ?? 0) : 0);
-
-// figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
-// written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
-export function figure(counter, { lower, upper }, coverage, rounding = "nearest") {
-  const short = mayBeShort(counter, coverage);
-  if (short && BigInt(lower) === 0n || coverage.late_start?.nothing_counted) return "unknown";
-  return short || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower, rounding);
-}
-
-// trafficFigure is figure for a sum over all selected keys, of which only the first seven digits are known.
-export function trafficFigure(sum, whole, answer) {
-  const lower = BigInt(Math.round(sum));
-  const short = sum.toLocaleString("en-US", { notation: "compact", compactDisplay: "long", maximumSignificantDigits: 4, roundingMode: whole ? "halfExpand" : "trunc" });
-  // An estimate is no lower bound either.
-  const text = answer.traffic_is_estimate ? `≈ ${figure(answer.by, { lower, upper: lower }, { by: answer.by })}` : figure(answer.by, { lower, upper: whole ? lower : null }, answer);
-  return sum < 1e6 ? text : text.replace(grouped(lower), short);
-}
 
 export function size(count, rounding = "nearest") {
   const n = BigInt(count);
@@ -78,12 +57,6 @@ export function share(part, whole) {
   if (!(whole > 0)) return "-";
   const ratio = Math.min(1, Number(part) / Number(whole));
   return ratio > 0 && ratio < 0.0001 ? "<0.01%" : `${(100 * ratio).toFixed(2)}%`;
-}
-
-// shareOf writes a part of an answer's sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
-export function shareOf(part, sum, counter, answer) {
-  if (answer.status === "exact" && !mayBeShort(counter, answer) && !answer.traffic_is_estimate) return share(part, sum);
-  return part > 0 && sum > 0 ? `≈ ${share(part, sum)}` : "unknown";
 }
 
 export const ratios = [
@@ -132,43 +105,3 @@ export function windowUsed(answer, question) {
 
 // measure names what an answer ranks by.
 export const measure = ({ by, sort }) => (sort ? `rise in ${by}` : by);
-
-// csv gives the same file as `treetop top --output csv`.
-export function csv(given, also, askedAt) {
-  const answer = compared(given);
-  const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
-  const about = [answer.status, measure(answer), stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" "), answer.not_fed?.length ?? 0];
-  const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
-  const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
-  const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
-    ...also.flatMap((counter) => [item.also[counter].lower, Object.hasOwn(given.partly_counted ?? {}, counter) ? null : item.also[counter].upper]), ...fields.map((field) => item[field])]);
-  if (rows.length === 0 && (answer.status !== "exact" || hasLoss(answer))) rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
-  const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap && !m.not_counted).length ?? 0, answer.bytes_served?.branches ?? 0];
-  const { answered } = answer;
-  const turnout = [answer.branches, answered?.branches ?? answer.branches, someNames(answer.missing ?? [], 20, " "), answered && Math.round(1e6 * answered.others_share_estimate) / 1e6];
-  const own = (item) => {
-    const { lower, upper } = item.among_answered ?? item;
-    return [lower === upper ? lower : "", item.certain_among_answered, item.needed_to_displace];
-  };
-  rows.forEach((row, i) => row.push(...caveats, ...(answer.items[i] ? own(answer.items[i]) : ["", "", ""]), ...turnout));
-  rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served",
-    "answered_total", "certain_among_answered", "needed_to_displace", "branches", "answered_branches", "missing", "others_share_estimate"]);
-  const losses = ({ written_off = [] }) => written_off.map((w) => w.branch).join(" ");
-  if (answer.before) {
-    const pair = (bounds) => [bounds?.lower, bounds?.upper];
-    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until", "before_partly_counted", "before_late_start", "before_bytes_served");
-    const { since, until, partly_counted: partly = {}, late_start: late, bytes_served: served } = answer.before;
-    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before),
-      stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0));
-  }
-  rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off", "removed"] : [answer.late_start?.branches ?? 0, losses(answer), someNames(answer.removed ?? [], 20, " ")])));
-  if (answer.before) rows.forEach((row, i) => row.push(i === 0 ? "before_written_off" : losses(answer.before)));
-  rows.forEach((row, i, _, item = answer.items[i - 1]) => row.push(i === 0 ? "counted" : (item?.among_answered ?? item)?.lower));
-  const closures = [answer.closed ?? [], (answer.closed_but_counting ?? []).map((branch) => ({ branch }))].map((list) => someNames(list, 20, " "));
-  rows.forEach((row, i) => row.push(...(i === 0 ? ["closed", "closed_but_counting"] : closures)));
-  const cell = (value) => {
-    const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
-    return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
-  };
-  return rows.map((row) => row.map(cell).join(",") + "\n").join("");
-}

@@ -3,7 +3,8 @@ import * as address from "./address.js";
 import { get, watched } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, set, shareFigure, tally } from "./dom.js";
-import { asOf, atBranch, counted, figure, hasAnswered, hasLoss, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
+import { figure, ofItem, ofTop, percentage, plus } from "./figure.js";
+import { asOf, counted, hasAnswered, hasLoss, ratios, regionAmong, sentence, takenAt, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { incomplete, sumsLead } from "./lead.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
@@ -51,11 +52,10 @@ function rowNote(answer, list) {
   const row = list?.items.find((item) => item.key === answer.key);
   const listed = row && (row.now ?? row.among_answered ?? row);
   return Boolean(listed) && listed.lower !== answer.lower[list.by] && el("p.note",
-    `The list has ${figure(list.by, listed, list)}, ${asOf(takenAt(list))}. These figures are from newer snapshots.`);
+    `The list has ${figure(list.by, ofTop.count(list, list.by, listed))}, ${asOf(takenAt(list))}. These figures are from newer snapshots.`);
 }
 
-// total writes one of a key's counters. An answer leaves out those that no branch counts.
-const total = (counter, answer) => (Object.hasOwn(answer.lower, counter) ? figure(counter, { lower: answer.lower[counter], upper: answer.totals?.[counter] }, answer) : "unknown");
+const total = (counter, answer) => figure(counter, ofItem.count(answer, counter));
 
 // showBarePath completes a list of one path's keys. Their prefix ends in the question mark, which leaves out the key that has no query.
 export async function showBarePath({ prefix, by }, scope, signal) {
@@ -90,25 +90,22 @@ function describe(answer, list, question, { counters }, signal) {
     caveat(coverageNotes(answer, covered)),
     el("div.tallies",
       counters.map((counter) => tally(sentence(words(counter)), total(counter, answer))),
-      ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact && !hasLoss(answer) ? "" : "≈ "}${share(answer[field], 1)}`))),
+      ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, percentage(ofItem.ratio(answer, answer[field]))))),
     rowNote(answer, list),
     historySection({ key: answer.key, group: question.group }, question, signal, { first: "hour" }),
-    // The answer does not have the labels of a missing branch, so it may belong to any group.
-    group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
-    holders.length > 0 && breakdown("branch", answer, true, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
+    group && breakdown(group, answer, true, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
+    holders.length > 0 && breakdown("branch", answer, false, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),
   ];
 }
 
-// breakdown ranks the sums of the holders that share a name. Unless they are whole, and of no missing branch, they are lower bounds.
-function breakdown(heading, answer, whole, by, nameOf, remark) {
-  const { holders, lower } = answer;
-  const sources = [...Map.groupBy(holders, nameOf)]
-    .map(([name, members]) => ({ name, members, sum: members.reduce((sum, h) => sum + BigInt(h.values[by] ?? 0), 0n) }))
-    .sort((a, b) => Number(b.sum - a.sum));
-  const missing = new Set(answer.missing.map((m) => m.branch));
+// breakdown ranks the sums of the holders that share a name. A group may also have branches that are no holders.
+function breakdown(heading, answer, isGroup, by, nameOf, remark) {
+  const sumOf = (members) => members.map((h) => ofItem.holder(answer, h, by)).concat(isGroup ? ofItem.rest(answer, by) : []).reduce(plus);
+  const sources = [...Map.groupBy(answer.holders, nameOf)].map(([name, members]) => ({ name, members, sum: sumOf(members) }))
+    .sort((a, b) => Number(BigInt(b.sum.value) - BigInt(a.sum.value)));
   const row = ({ name, members, sum }) => el("tr",
-    el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
-    el("td.number", figure(by, { lower: sum, upper: whole && !members.some((h) => missing.has(h.branch)) ? sum : null }, heading === "branch" ? atBranch(answer, name) : answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
+    el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum.value, sum.value, sources[0].sum.value)),
+    el("td.number", figure(by, sum)), el("td.number", shareFigure(sum, ofItem.count(answer, by))));
   const more = el("footer", el("button.quiet"));
   return el("section", el("h3", `${sentence(words(by))} by ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
 }

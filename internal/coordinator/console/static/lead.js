@@ -1,7 +1,6 @@
 // The one line that an incomplete answer opens with, as in lead.go of the Go package display.
-import { isUnproven } from "./compare.js";
 import { banner, el, set } from "./dom.js";
-import { age, counted, grouped, hasAnswered } from "./format.js";
+import { age, counted, grouped, hasAnswered, isUnproven } from "./format.js";
 
 // lead says what a ranking proves. It is empty if there is no such short account.
 export function lead(answer) {

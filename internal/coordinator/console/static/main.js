@@ -1,6 +1,6 @@
 // Starts the page, and shows whichever view the address names.
 import * as address from "./address.js";
-import { askForToken, poll, Unanswered } from "./api.js";
+import { askForToken, keepFresh, peek, poll, Unanswered } from "./api.js";
 import { byId, fill, set } from "./dom.js";
 import { leaveFleet, showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
@@ -11,6 +11,8 @@ import { fleetTimes } from "./window.js";
 
 // How soon a page that has not started tries its coordinator again.
 const retryMillis = 3000;
+// How often an open page learns of a change to the fleet's settings, such as its zone.
+const renewMillis = 15_000;
 
 function setTheme(theme) {
   if (theme) document.documentElement.dataset.theme = theme;
@@ -28,6 +30,10 @@ let leave = new AbortController();
 
 const report = (error) => (fill(byId("problem"), error.message).hidden = false);
 
+function takeTimes({ hour_seconds, step_seconds, zone, earlier_zones }) {
+  for (const target of [fleet, fleetTimes]) set(target, { hour_seconds, step_seconds, zone, earlier_zones });
+}
+
 async function show() {
   leave.abort();
   const { signal } = (leave = new AbortController());
@@ -41,6 +47,7 @@ async function show() {
     byId(`${name}-view`).hidden = name !== view || !fleet;
     byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
   }
+  const isNew = !fleet;
   try {
     fleet ??= await poll("fleet", signal, report);
     byId("problem").hidden = true;
@@ -50,7 +57,9 @@ async function show() {
     return;
   }
   if (signal.aborted) return;
-  set(fleetTimes, { hour_seconds: fleet.hour_seconds, step_seconds: fleet.step_seconds, zone: fleet.zone, earlier_zones: fleet.earlier_zones });
+  takeTimes(fleet);
+  // The views report a coordinator that does not answer.
+  keepFresh(signal, renewMillis, ({ first }) => first && isNew || peek("fleet", signal).then(takeTimes, () => {}));
   byId(`${view}-view`).hidden = false;
   if (view === "fleet") showFleet(fleet, state, signal);
   else if (view === "overview") showOverview(fleet, state, signal);

@@ -3,7 +3,8 @@ import * as address from "./address.js";
 import { get, keepFresh, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
-import { age, asOf, counted, grouped, hasAnswered, hasLoss, isOffAndClosed, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
+import { marked, ofTop, trafficFigure } from "./figure.js";
+import { age, asOf, counted, grouped, hasAnswered, isOffAndClosed, isPartly, sentence, takenAt, windowUsed, words } from "./format.js";
 import { incomplete, isEnough, isMet, sumsLead } from "./lead.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
@@ -85,9 +86,10 @@ async function askOfFleet(page, signal) {
     if (signal.aborted) return;
     drawStanding(page.standing, questions);
     drawSummary(set(page, { branches, outdated }));
+    return !outdated;
   };
   const fail = (error) => show(undefined, [], error);
-  await Promise.all([poll("branches", signal, fail), poll("standing", signal, fail)]).then(([{ branches }, { questions }]) => show(branches, questions), fail);
+  return Promise.all([poll("branches", signal, fail), poll("standing", signal, fail)]).then(([{ branches }, { questions }]) => show(branches, questions), fail);
 }
 
 async function ask(panel, page, max_age, signal) {
@@ -122,22 +124,26 @@ function drawPanel(panel) {
   const { title, question, answer, error, card } = panel;
   const changes = linkTo(question);
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
-  card.classList.toggle("nothing", answer?.items.length === 0);
+  panel.hadErrors ||= question.of && answer?.items.length > 0;
+  card.classList.toggle("nothing", answer?.items.length === 0 && !panel.hadErrors);
   card.ariaBusy = String(!answer && !error);
-  // The errors come first, and only while there are any.
-  if (question.of && !answer?.items.length) return card.remove();
-  if (question.of && !card.isConnected) byId("panels").prepend(card);
+  // The errors come first, while there are any. A branch that has gone silent may still have some, so its absence is no cure.
+  const away = answer?.missing.filter((m) => !hasAnswered(m)) ?? [];
+  if (question.of && !answer?.items.length && away.length === 0) return set(panel, { hadErrors: false }).card.remove();
+  if (panel.hadErrors && byId("panels").firstChild !== card) byId("panels").prepend(card);
+  else if (question.of && !card.isConnected) byId("panels").append(card);
   refill(card,
     el("header", el("h2", heading), status(panel)),
     error && banner("problem", answer ? "No new answer" : "No answer", error.message),
     answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"),
-    question.of && el("div", el("h3", "Where they are"),
+    question.of && away.length > 0 && el("p.note.unheard", `Not known for all. ${whoIsMissing(away, answer.branches, new Date())}`),
+    question.of && answer.items.length > 0 && el("div", el("h3", "Where they are"),
       sourceTable(changes, { ...answer, sources: { name: answer.sources.name.filter((source) => source.traffic > 0) } }, "name", worstBranches)));
 }
 
 function traffic({ answer, error }) {
   if (!answer) return error ? "unknown" : "…";
-  return trafficFigure(answer.all_traffic, answer.status === "exact", answer);
+  return trafficFigure(answer.by, ofTop.traffic(answer));
 }
 
 // hitRatio is over the branches that answered. Requests in no row may have been hits or misses, and if they are many it is a range.
@@ -153,7 +159,7 @@ function hitRatio({ answer, error }) {
   const [least, most] = [(listed - missed) / all, 1 - missed / all].map((ratio) => 1000 * ratio);
   const percent = (tenths) => `${(tenths / 10).toFixed(1)}%`;
   const ratio = most - least < 0.5 ? percent(least) : `${percent(Math.floor(least))} to ${percent(Math.ceil(most))}`;
-  const figure = card(answer.status === "exact" && !hasLoss(answer) ? ratio : `≈ ${ratio}`);
+  const figure = card(marked(ofTop.ratio(answer, least, least).kind, ratio));
   if (absent > 0) figure.append(el("span.note", `at ${grouped(answer.branches - absent)} of ${counted(answer.branches, "branch", "branches")}`));
   if (error) figure.append(el("span.note", "from an earlier answer"));
   return figure;

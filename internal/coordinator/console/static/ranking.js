@@ -1,9 +1,9 @@
 // The ranked bars. Solid is what a key is known to have; hatched is what it may have.
 import * as address from "./address.js";
-import { change, earlierNote, isUnproven } from "./compare.js";
+import { change, earlierNote } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
-import { compared } from "./earlier.js";
-import { amount, figure, grouped, hasAnswered, hasLoss, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { figure, ofTop, percentage, unknown } from "./figure.js";
+import { amount, grouped, hasAnswered, isUnproven, measure, ratios, safe, sentence, windowUsed, words } from "./format.js";
 import { isEnough } from "./lead.js";
 import { spaceTitle } from "./spaces.js";
 import { whyEmpty } from "./verdict.js";
@@ -26,41 +26,41 @@ function keyLink(key, href, first) {
   return set(el("a.key", parts), { href, title: safe(key), ariaLabel: safe(key), tabIndex: first ? 0 : -1 });
 }
 
-// ratioOf returns an item's ratio, or else that over the branches that answered, which is marked. It may have neither.
-// While a branch is away only the second will do, since the first may rest on that branch's old snapshot.
+// ratioOf returns an item's ratio, or false. It explains one that is over the branches that answered.
 function ratioOf(answer, item, field) {
-  if (item[field] !== undefined && answer.missing.every(hasAnswered)) return `${hasLoss(answer) ? "≈ " : ""}${share(item[field], 1)}`;
-  const answered = item.answered?.[field];
-  return answered !== undefined && set(el("span", `≈ ${share(answered, 1)}`), { title: "Over the branches that answered" });
+  const f = ofTop.ratio(answer, item[field], item.answered?.[field]);
+  if (f.kind === unknown) return false;
+  return item[field] !== undefined && answer.missing.every(hasAnswered) ? percentage(f) : set(el("span", percentage(f)), { title: "Over the branches that answered" });
 }
 
-// figureColumns returns the columns after the key and its bar. A brief table keeps only the totals of those that answered and the ratios, and no column that says the same in every row.
+// figureColumns returns the columns after the key and its bar. A brief table keeps only the totals and the ratios, and no column that says the same in every row.
 /** @returns {{title: string, of: Function, rest?: Function}[]} */
 function figureColumns({ also }, answer, brief) {
   const { by, sort, before } = answer;
   const exact = answer.status === "exact";
   const answered = answer.answered?.branches > 0 && !isUnproven(answer) && answer.answered;
+  const ranked = (item) => ofTop.ranked(answer, item);
   const saysMore = ({ lower, upper, among_answered }) => lower !== among_answered.lower || (upper ?? lower) !== lower;
   const bounds = !exact && !sort && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
   const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
   const soft = (text) => el("span.soft", text);
   // An upper bound holds only for what was counted.
-  const atMost = (upper, sign = "") => (isPartly(by, answer) ? soft("unknown") : upper === null ? soft("unbounded") : sign + amount(by, upper, "up"));
+  const atMost = (upper, sign = "") => (upper === null ? soft("unbounded") : ofTop.ranked(answer, { lower: "0", upper }).upper === null ? soft("unknown") : sign + amount(by, upper, "up"));
   const others = [...new Set(also)].filter((counter) => counter !== by);
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(answer, item, field)));
   return [
     // Beside a lower bound it is rounded as that is, or the part could look larger than the whole.
-    answered && { title: bounds || sort ? "Answered" : sentence(words(by)), of: (item) => figure(by, item.among_answered, sort ? {} : answer, bounds ? "down" : "nearest"), rest: () => atMost(answered.unlisted_upper, "≤ ") },
-    answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
-    !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
+    answered && !brief && { title: "Answered", of: (item) => figure(by, ofTop.answered(answer, item), bounds ? "down" : "nearest"), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(ofTop.answered(answer, item), ofTop.traffic(answer)) },
+    (!answered || brief) && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, ranked(item)), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     // The rows of an incomplete answer may hold a missing branch's counts where its sum over all keys does not.
-    !brief && exact && !sort && { title: "Share", of: (item) => shareFigure(item.lower, answer.all_traffic, by, answer) },
-    sort && { title: "Now", of: (item) => figure(by, item.now, answer) },
-    before && [{ title: "Before", of: (item) => figure(by, item.before, before) }, { title: "Change", of: (item) => change(answer, item) }],
-    !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
+    !brief && exact && !sort && { title: "Share", of: (item) => shareFigure(ranked(item), ofTop.traffic(answer)) },
+    sort && { title: "Now", of: (item) => figure(by, ofTop.count(answer, by, item.now)) },
+    before && [{ title: "Before", of: (item) => figure(by, ofTop.earlier(answer, item)) }, { title: "Change", of: (item) => change(answer, item) }],
+    !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, ofTop.count(answer, counter, item.also[counter])) })),
     ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(answer, item, field) || soft("unknown") })),
     (answered ? answer.items.some((item) => !item.certain_among_answered || !brief && item.certain) : bounds || sort && !exact) && { title: `In top ${grouped(answer.k)}`, of: certainty },
   ].flat().filter(Boolean);
@@ -134,7 +134,7 @@ export function showRanking(question, answer) {
   ].filter(Boolean).join(" · "), answer.before && [el("br"), earlierNote(answer)]);
   set(byId("up"), { hidden: !question.depth || !question.prefix, onclick: () => address.go({ prefix: question.prefix.replace(/[^/]*\/?$/, "") }) });
   byId("ranking").classList.toggle("enough", isEnough(answer, answer.branches));
-  drawRanking(byId("ranking"), byId("ranking-more"), question, compared(answer), {});
+  drawRanking(byId("ranking"), byId("ranking-more"), question, answer, {});
 }
 
 arrowKeys(byId("ranking"), "a");

@@ -1,7 +1,8 @@
 // Which regions and branches carry the most of a selection.
 import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
-import { atBranch, grouped, hasAnswered, regionAmong, trafficFigure } from "./format.js";
+import { ofTop, trafficFigure } from "./figure.js";
+import { grouped, regionAmong } from "./format.js";
 import { bar } from "./ranking.js";
 import { windowOf } from "./window.js";
 
@@ -19,18 +20,17 @@ export const answered = (sources) => sources.reduce((sum, source) => sum + sourc
 // sourceTable lists one label's values. Each links to the question, narrowed to those branches.
 export function sourceTable(question, answer, label, shown = rowsAtFirst) {
   const sources = answer.sources[label];
-  const [whole, times] = [answered(sources), windowOf(answer)];
-  // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
-  const lacks = (value) => answer.missing.some((m) => hasAnswered(m) && (label !== "name" || m.branch === value));
-  const row = ({ value, missing, traffic }) => {
+  const [whole, times] = [ofTop.traffic(answer), windowOf(answer)];
+  const row = (source) => {
+    const { value, missing, traffic } = source;
     const changes = { ...question, ...times, view: "top", key: "", where: [...question.where.filter((w) => !w.toLowerCase().startsWith(`${label.toLowerCase()}=`)), `${label}=${value}`] };
-    const sum = BigInt(Math.round(traffic));
+    const [sum, part] = [BigInt(Math.round(traffic)), ofTop.source(answer, label, source)];
     const name = value ? set(el("a", value), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }) : "(none)";
     return el("tr",
       el("td", name, missing > 0 && [" ", el("span.tag", label === "name" ? "missing" : `${grouped(missing)} missing`)]),
       el("td.plot", bar(sum, sum, sources[0].traffic)),
-      el("td.number", trafficFigure(traffic, missing === 0 && !lacks(value), label === "name" ? atBranch(answer, value) : answer)),
-      el("td.number", shareFigure(traffic, whole, answer.by, answer)));
+      el("td.number", trafficFigure(answer.by, part)),
+      el("td.number", shareFigure(part, whole)));
   };
   const more = el("footer", el("button.quiet"));
   return [el("table.sources", paged(el("tbody"), more, sources, row, rowsPerPage, shown)), more];

@@ -2,9 +2,9 @@
 import * as address from "./address.js";
 import { get, poll, Refused } from "./api.js";
 import { historySection } from "./chart.js";
-import { isUnproven } from "./compare.js";
-import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
-import { age, asOf, counted, csv, grouped, size, takenAt, words } from "./format.js";
+import { csv } from "./csv.js";
+import { banner, byId, caveat, el, fill, option, saveCSV, set } from "./dom.js";
+import { age, asOf, counted, grouped, isUnproven, size, takenAt, words } from "./format.js";
 import { closeItem, showBarePath, showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
@@ -155,6 +155,8 @@ async function ask(fleet, question, asking) {
     fill(byId("other-spaces"), spaceLinks(fleet, question, answer));
     restoreFocus(focused);
     showBarePath(question, asking.scope, signal);
+    // A key that ends in a slash, as a client's does, looks like a group until it turns out to have nothing below it.
+    if (question.depth && answer.items.length === 1 && answer.items[0].key === question.prefix && !address.read().key) address.go({ key: question.prefix });
   } catch (error) {
     if (signal.aborted) return;
     const problem = banner("problem", "No answer", error.message);
@@ -224,12 +226,7 @@ function showAnswer(question, answer, askedAt, signal) {
   if (byId("verdict").getBoundingClientRect().top < 0) byId("verdict").scrollIntoView();
   byId("export").disabled = byId("copy-link").disabled = false;
   byId("copy-link").onclick = () => copyLink(answer);
-  byId("export").onclick = () => {
-    // Without the byte order mark, some spreadsheets misread UTF-8.
-    const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, question.also, askedAt)], { type: "text/csv" }));
-    set(el("a"), { href, download: exportName(question, answer) }).click();
-    URL.revokeObjectURL(href);
-  };
+  byId("export").onclick = () => saveCSV(exportName(question, answer), csv(answer, question.also, askedAt));
 }
 
 async function copyLink(answer) {

@@ -1,15 +1,15 @@
 // The figures of /v1/traffic, by which the fleet can be coloured and sorted.
-import { amount, figure, sentence, words } from "./format.js";
+import { estimated, exact, figure, ofTraffic, shortPercentage, unknown } from "./figure.js";
+import { amount, sentence, words } from "./format.js";
 
-// A link's share is above 1 after a download that began before the window, or if the roster's rate is too low.
-const percent = (v) => (v > 1 ? "over 100%" : `${(100 * v).toFixed(1)}%`);
+const percent = (value) => shortPercentage({ kind: exact, value });
 const quarters = [0, 0.25, 0.5, 0.75, 1];
 
 // withSamples adds what a branch is fetching now, which a log has only when the download ends.
 const withSamples = (scale, groupOf) => ({
   ...scale,
   of: (b) => (groupOf(b)?.fetching_now ? Math.max(scale.of(b) ?? 0, groupOf(b).fetching_now.link_share) : scale.of(b)),
-  cell: (g) => scale.cell(g) + (g.fetching_now ? `, now ≈ ${percent(g.fetching_now.link_share)} by a sample` : ""),
+  cell: (g) => scale.cell(g) + (g.fetching_now ? `, now ${shortPercentage({ kind: estimated, value: g.fetching_now.link_share })} by a sample` : ""),
 });
 
 // trafficScales returns a scale for each ratio that the counters give, and for each counter. groupOf finds a branch's traffic.
@@ -17,7 +17,7 @@ const withSamples = (scale, groupOf) => ({
 export function trafficScales(counters, traffic, groupOf) {
   const ratio = (title, field, by, shade, stops) => ({
     title, by, shade, stops, text: percent, of: (b) => groupOf(b)?.[field],
-    cell: (g) => (g[field] === undefined ? "unknown" : `${g[field] <= 1 && (g.missing > 0 || g.late_start || g.written_off) ? "≈ " : ""}${percent(g[field])}`),
+    cell: (g) => shortPercentage(ofTraffic.ratio(traffic, g, g[field])),
   });
   const has = (...names) => names.every((name) => counters.includes(name));
   const scales = {};
@@ -27,14 +27,10 @@ export function trafficScales(counters, traffic, groupOf) {
   if (has("bytes_saved", "bytes_missed")) scales.byte_hit_ratio = ratio("Byte hit ratio", "byte_hit_ratio", "bytes_missed", (v) => 1 - v, quarters.toReversed());
   for (const counter of counters) {
     const most = Math.max(1, ...(traffic?.groups ?? []).map((g) => Number(g.counters[counter]?.lower ?? 0)));
-    const coverage = (g) => ({
-      late_start: traffic.late_start, partly_counted: Object.fromEntries((g.partly_counted ?? []).map((name) => [name, {}])),
-      written_off: g.written_off ? traffic.written_off : [],
-    });
-    const cell = (g) => (g.answered > 0 && !g.nothing_counted && g.counters[counter] ? figure(counter, g.counters[counter], coverage(g)) : "unknown");
+    const cell = (g) => figure(counter, ofTraffic.count(traffic, g, counter));
     scales[`counter:${counter}`] = {
       title: sentence(words(counter)), by: counter, cell, shade: (v) => v / most, stops: [0, most / 2, most], text: (v) => amount(counter, Math.round(v)),
-      of: (b) => (groupOf(b) && cell(groupOf(b)) !== "unknown" ? Number(groupOf(b).counters[counter].lower) : undefined),
+      of: (b) => (groupOf(b) && ofTraffic.count(traffic, groupOf(b), counter).kind !== unknown ? Number(groupOf(b).counters[counter].lower) : undefined),
     };
   }
   return scales;

@@ -1,6 +1,5 @@
 // The details of an incomplete answer, as in turnout.go of the Go package display.
-import { isUnproven } from "./compare.js";
-import { amount, counted, grouped, hasAnswered, someNames } from "./format.js";
+import { amount, counted, grouped, hasAnswered, isUnproven, someNames } from "./format.js";
 import { roughly } from "./lead.js";
 
 const named = 3;

@@ -1,6 +1,6 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
-import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, leftOutAsClosed, moment, someNames, words } from "./format.js";
+import { riseOutlook } from "./compare.js";
+import { age, ageOf, counted, grouped, hasAnswered, hasLoss, isUnproven, lateStarters, leftOutAsClosed, moment, someNames, words } from "./format.js";
 
 const namedMissing = 3;
 

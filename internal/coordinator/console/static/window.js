@@ -1,5 +1,5 @@
 // The twin of the Go package window. Days and months are the fleet's, and other times are in the browser's zone.
-import { takenAt } from "./format.js";
+import { moment, takenAt } from "./format.js";
 
 const stepHours = 2;
 const keptHours = 48;
@@ -35,6 +35,15 @@ function dayAt(time, fleet) {
   let day = Math.floor(time / (24_000 * fleet.hour_seconds)) + 1;
   while (dayStart(day, fleet) > time) day--;
   return day;
+}
+
+// zoneNote says when the days between some edges start. The fleet may have had another zone at some of them.
+export function zoneNote(zone, edges) {
+  const fleet = { ...fleetTimes, zone, earlier_zones: [] };
+  const last = edges.findLastIndex((edge) => dayStart(dayAt(Date.parse(edge), fleet), fleet) !== Date.parse(edge));
+  if (last < 0) return `Days start at midnight ${zone}.`;
+  if (last < edges.length - 1) return `Days start at midnight ${zone} only from ${moment(edges[last + 1])}, since the fleet had another zone before.`;
+  return `This is from ${moment(edges[0])} to ${moment(edges[last])}, since the fleet's zone was changed.`;
 }
 
 // parseDay returns the start of today, yesterday, a day or a month, or else undefined.
