@@ -97,6 +97,7 @@ groups:
       - alert: TreetopLinkFull
         expr: >-
           max by (branch, region) (treetop_traffic_link_share{branch!=""}) > 0.8
+          or max by (branch, region) (treetop_traffic_least_link_share{branch!=""}) > 0.8
           or max by (branch, region) (treetop_traffic_fetching_link_share{branch!=""}) > 0.8
         for: 2m
         labels: {severity: ticket}
@@ -107,8 +108,9 @@ groups:
       # An error counts as no request. The floors keep a quiet shop's few failures or misses from raising these two.
       - alert: TreetopServerErrors
         expr: >-
-          (max by (branch, region) (treetop_traffic_per_second{branch!="", counter="errors_5xx"}) > 0.1)
-          > 0.05 * max by (branch, region) (treetop_traffic_per_second{branch!="", counter="requests"})
+          max by (branch, region) (treetop_traffic_per_second{branch!="", counter="errors_5xx"} or treetop_traffic_least_per_second{branch!="", counter="errors_5xx"}) > 0.1
+          unless max by (branch, region) (treetop_traffic_per_second{counter="errors_5xx"} or treetop_traffic_least_per_second{counter="errors_5xx"})
+          <= 0.05 * max by (branch, region) (treetop_traffic_per_second{counter="requests"} or treetop_traffic_least_per_second{counter="requests"})
         for: 2m
         labels: {severity: ticket}
         annotations:

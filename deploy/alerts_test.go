@@ -151,6 +151,26 @@ tests:
 `)
 }
 
+func TestAlertsGoByLowerBoundsWhereABatchLeftACounterOut(t *testing.T) {
+	t.Parallel()
+	testRules(t, `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_traffic_least_per_second{branch="hull",counter="errors_5xx"}', values: '2x10'}
+      - {series: 'treetop_traffic_least_link_share{branch="hull"}', values: '0.9x10'}
+      - {series: 'treetop_traffic_least_per_second{branch="york",counter="errors_5xx"}', values: '0.2x10'}
+      - {series: 'treetop_traffic_least_per_second{branch="york",counter="requests"}', values: '9x10'}
+    promql_expr_test:
+      - expr: 'count by (alertname, branch) (ALERTS{alertstate="firing",branch!=""})'
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TreetopServerErrors",branch="hull"}', value: 1}
+          - {labels: '{alertname="TreetopLinkFull",branch="hull"}', value: 1}
+`)
+}
+
 // A few seconds of errors stay in the mean for the whole window.
 func TestAnAlertOnTrafficComesSoonOrNever(t *testing.T) {
 	t.Parallel()

@@ -46,6 +46,10 @@ var (
 	groupNowDesc     = trafficSeries("fetching_link_share", "The part of them that a sample saw being fetched when the question was last asked, if it saw any.")
 	groupHitsDesc    = trafficSeries("hit_ratio", "The share of the requests that were not misses.")
 	groupBytesDesc   = trafficSeries("byte_hit_ratio", "The share of the bytes that were saved.")
+
+	// One batch that leaves a counter out must not silence the alerts on it.
+	groupLeastRateDesc = trafficSeries("least_per_second", "A lower bound that replaces treetop_traffic_per_second if some batch left the counter out.", "counter")
+	groupLeastLinkDesc = trafficSeries("least_link_share", "A lower bound that replaces treetop_traffic_link_share if some batch left bytes_missed out.")
 )
 
 func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error {
@@ -70,7 +74,7 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 			for _, g := range t.Groups {
 				labels := map[string]string{region: g.Labels[region]}
 				labels[t.Group] = g.Name
-				collectGroup(g, t.Seconds, gauge.of(name, g.Name, labels[question.NameLabel], labels[region]))
+				collectGroup(t, g, gauge.of(name, g.Name, labels[question.NameLabel], labels[region]))
 			}
 		}
 	})
@@ -94,7 +98,7 @@ func collectBranch(b client.Branch, gauge gauger) {
 }
 
 // collectGroup gives no figure that is not known, so that a branch which is away is no quiet one.
-func collectGroup(g client.Group, seconds float64, gauge gauger) {
+func collectGroup(t *client.Traffic, g client.Group, gauge gauger) {
 	gauge(groupMissingDesc, float64(g.Missing))
 	if g.LateStart > 0 {
 		gauge(groupLateDesc, float64(g.LateStart))
@@ -110,13 +114,19 @@ func collectGroup(g client.Group, seconds float64, gauge gauger) {
 			gauge(desc, *ratio)
 		}
 	}
-	for counter, b := range g.Counters {
-		switch sum := toFloat(b.Lower, big.ToNegativeInf); {
-		case g.Answered == 0 || g.NothingCounted || slices.Contains(g.PartlyCounted, counter):
-		case seconds > 0:
-			gauge(groupRateDesc, sum/seconds, counter)
-		default:
+	for counter := range g.Counters {
+		f, partly := t.Figure(g, counter), slices.Contains(g.PartlyCounted, counter)
+		switch sum := toFloat(f.Value(), big.ToNegativeInf); {
+		case f.Kind() == client.UnknownFigure, partly && t.Seconds == 0:
+		case t.Seconds == 0:
 			gauge(groupSumDesc, sum, counter)
+		case !partly:
+			gauge(groupRateDesc, sum/t.Seconds, counter)
+		default:
+			gauge(groupLeastRateDesc, sum/t.Seconds, counter)
+			if counter == question.FetchedCounter && g.LinkKbps > 0 {
+				gauge(groupLeastLinkDesc, question.LinkShare(sum, t.Seconds, g.LinkKbps))
+			}
 		}
 	}
 }

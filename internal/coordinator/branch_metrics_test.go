@@ -14,14 +14,16 @@ import (
 
 // An alert on a series that nothing exports never fires. A healthy fleet lacks these, so the test in deploy cannot see them.
 func TestAlertsNameRealSeriesOfBranches(t *testing.T) {
-	group := client.Group{Answered: 1, LinkShare: new(0.5), HitRatio: new(0.5), FetchingNow: new(client.Fetching), Counters: map[string]client.Bounds{}}
+	group := client.Group{Answered: 1, LinkKbps: 128, LinkShare: new(0.5), HitRatio: new(0.5), FetchingNow: new(client.Fetching), Counters: map[string]client.Bounds{}}
 	for _, counter := range item.DefaultCounters() {
-		group.Counters[counter] = client.Bounds{}
+		group.Counters[counter] = client.Bounds{Lower: 1}
 	}
 	page := httptest.NewRecorder()
 	err := scrape(page, httptest.NewRequest("GET", "/metrics/branches", nil), 0, func(gauge gauger) {
 		collectBranch(client.Branch{State: client.StateBehind, Warnings: []client.Warning{{Code: "disk"}}}, gauge.of("hull", "north"))
-		collectGroup(group, 60, gauge.of("shops", "hull", "hull", "north"))
+		collectGroup(&client.Traffic{Seconds: 60}, group, gauge.of("shops", "hull", "hull", "north"))
+		group.PartlyCounted = item.DefaultCounters()
+		collectGroup(&client.Traffic{Seconds: 60}, group, gauge.of("partly", "hull", "hull", "north"))
 	})
 	if err != nil {
 		t.Fatal(err)

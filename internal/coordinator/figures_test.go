@@ -49,7 +49,7 @@ func printTo(series *string) gauger {
 
 func TestAGroupThatStartedLateHasASeriesThatSaysSo(t *testing.T) {
 	var series string
-	collectGroup(client.Group{Branches: 2, Answered: 2, LateStart: 1}, 1, printTo(&series))
+	collectGroup(&client.Traffic{Seconds: 1}, client.Group{Branches: 2, Answered: 2, LateStart: 1}, printTo(&series))
 	if !strings.Contains(series, "late_start_branches") {
 		t.Errorf("got %s", series)
 	}
@@ -106,7 +106,7 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 
 func TestAGroupThatHasNeverCountedIsNoQuietOne(t *testing.T) {
 	g := client.Group{Name: "shop", Branches: 1, Answered: 1, NothingCounted: true, Counters: map[string]client.Bounds{"requests": {}}}
-	collectGroup(g, 60, func(desc *prometheus.Desc, value float64, _ ...string) {
+	collectGroup(&client.Traffic{Seconds: 60}, g, func(desc *prometheus.Desc, value float64, _ ...string) {
 		if desc != groupMissingDesc {
 			t.Errorf("%v is %v", desc, value)
 		}

@@ -282,7 +282,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 			gauge(sourceMissingDesc, float64(source.Missing), by, source.Value)
 		}
 	}
-	for _, it := range a.ComparedItems() {
+	for _, it := range a.Items {
 		key := label(it.Key)
 		gauge(rankDesc, float64(it.Rank), key)
 		gauge(certainDesc, oneIf(it.Certain), key)
@@ -292,7 +292,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 		}
 		if it.Before != nil {
 			gauge(beforeLowerDesc, toFloat(it.Before.Lower, big.ToNegativeInf), key)
-			gauge(beforeUpperDesc, atMost(it.Before.Upper), key)
+			gauge(beforeUpperDesc, atMost(a.EarlierFigure(it).Upper()), key)
 		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {
@@ -306,7 +306,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 		}
 		for counter, b := range question.BoundsOf(a.By, it) {
 			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), key, counter)
-			gauge(upperDesc, atMost(b.Upper), key, counter)
+			gauge(upperDesc, atMost(a.Figure(counter, b).Upper()), key, counter)
 		}
 	}
 }

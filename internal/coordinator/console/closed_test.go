@@ -26,6 +26,11 @@ func TestAClosedBranchIsNoTroubleInTheConsole(t *testing.T) {
 	run("until further notice: b0001.", "close", "b0001", "--since", "3h")
 	b.open(url + "?view=top&last=1h&wait=10s")
 	b.see("#verdict", "Closed but counting, and so included: b0001.")
+	b.open(url + "?view=fleet&filter=closed")
+	b.see("#branches tbody", "b0001 up closed")
+	b.open(url + "?view=fleet&filter=open%3Dnow")
+	b.see("#list-title", "1 branch")
+	b.see("#branches tbody", "b0000")
 
 	if err := fleet.Branches[1].Terminate(t.Context()); err != nil {
 		t.Fatal(err)
@@ -33,6 +38,7 @@ func TestAClosedBranchIsNoTroubleInTheConsole(t *testing.T) {
 	b.open(url + "?view=fleet")
 	b.see("#tallies", "Up 1 Down 0 Closed 1")
 	b.see("#branches", "b0001 closed")
+	b.see("#branches tbody tr", "b0000")
 	b.photograph("closed-fleet")
 	run("1 up, 0 down, 0 behind, 1 closed.", "branches")
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/cli/display"
 )
 
 // shortStep is the "five minutes" of a fleet whose hour is a minute.
@@ -51,5 +52,22 @@ func TestTheExportBoundsNoEarlierCountAfterALateStart(t *testing.T) {
 	a.Sort, a.Before.LateStart, a.Items[0].Now = client.ByRise, nil, exactly(85)
 	if file := b.call("csv.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",85,85,1,1,") {
 		t.Error(file)
+	}
+}
+
+func TestNoRowIsNewBesideAWindowThatIsNoLongerKept(t *testing.T) {
+	t.Parallel()
+	b := openTab(t)
+	b.open(startPretend(t, "").url + "?view=top")
+	for _, m := range []client.Missing{{Gap: true, NotCounted: true}, {Gap: true}} {
+		a := &client.Answer{Status: client.Incomplete, By: "requests", K: 1, Branches: 1, Missing: []client.Missing{m}, Before: &client.Earlier{LengthRatio: 1}, Items: []client.Item{{
+			Rank: 1, Key: "192.0.2.1/", Lower: 84, Before: &client.Bounds{}, Answered: &client.Answered{Values: map[string]client.Count{"requests": 84}, Before: new(client.Count(0))},
+		}}}
+		const show = `(a) => (m.showRanking({contains: [], exclude: [], suffix: [], where: [], also: []}, a), [...document.querySelectorAll("#ranking td")].map((td) => td.textContent).join(" "))`
+		for _, table := range []string{b.call("ranking.js", show, time.Now(), a), display.Page{}.Top(client.Question{}, a, 1)} {
+			if !strings.Contains(strings.Join(strings.Fields(table), " "), "unknown unknown") || strings.Contains(table, "new") {
+				t.Errorf("with %+v: %s", m, table)
+			}
+		}
 	}
 }

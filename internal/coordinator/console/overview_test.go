@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -190,4 +191,55 @@ func TestOnAPhoneTheAnswerStartsOnTheFirstScreen(t *testing.T) {
 	b.do(chromedp.Focus(chromedp.CSS("[name=since]")))
 	b.press("3h" + kb.Enter)
 	b.await("location.search", "suffix=.mp4&since=3h")
+}
+
+// answerWith has the page change each answer to a question for the top, by a function of the answer and the question's address.
+func (b tab) answerWith(change string) {
+	b.Helper()
+	b.prepare(`window.fetch = ((real) => async (url, options) => {
+		const reply = await real(url.replace("errors_5xx", "misses"), options);
+		if (!/^v1.(top|fleet)/.test(url)) return reply;
+		const answer = await reply.json();
+		(` + change + `)(answer, url);
+		return Response.json(answer);
+	})(fetch)`)
+}
+
+func TestAFailingShopThatDropsOffDoesNotLookCured(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	b.hurry(30 * time.Second)
+	b.answerWith(`(a, url) => {
+		if (url.includes("fleet")) return Object.assign(a, {spaces: ["status"], counters: [...a.counters, "errors_5xx"]});
+		const none = {lower: "0", upper: "0"};
+		const row = {rank: 1, key: "502/api", lower: "2936", upper: null, certain: true, among_answered: none};
+		if (url.includes("of=status")) Object.assign(a, {of: "status", by: "errors_5xx", status: "incomplete", items: window.forgotten ? [] : [row], missing: [{branch: "hull", reason: "late"}],
+			answered: {branches: 2399, traffic: 0, unlisted_upper: "0"}});
+	}`)
+	b.open(p.url)
+	b.see("#panels > :first-child", "502/api ≥ 2,936")
+	b.eval("window.forgotten = true")
+	b.see("#panels > :first-child .empty", "At the branches that answered")
+	b.see("#panels > :first-child", "1 of 2,400 branches is missing: hull (late).")
+}
+
+func TestTheOverviewsSumsAreAllOfTheBranchesThatAnswered(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	b.answerWith(`(a) => a.items && Object.assign(a, {status: "incomplete", missing: [{branch: "hull", reason: "late"}], all_traffic: 40887,
+		items: [], answered: {branches: 2399, traffic: 39000, unlisted_upper: "0"}})`)
+	b.open(p.url)
+	b.see("#summary", "Requests ≥ 39,000 Bytes saved ≥ 39.00 kB Misses ≥ 39,000")
+}
+
+func TestTheOverviewsWarningEndsSoonAfterItsCause(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	// No turn of half a minute ever comes.
+	b.prepare(`window.setTimeout = ((real) => (f, ms) => ms < 30000 && real(f, ms))(setTimeout);
+		window.fetch = ((real) => (url, options) => (url.includes("branches") && !window.isBack ? Promise.reject(new Error()) : real(url, options)))(fetch)`)
+	b.open(p.url)
+	b.see("#overview-notes", "Out of date")
+	b.eval("window.isBack = true")
+	b.await(`document.querySelector("#overview-notes").textContent.includes("Out of date")`, "false")
 }

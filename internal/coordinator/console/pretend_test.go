@@ -44,6 +44,9 @@ type pretend struct {
 	// zone is the fleet's, if it is set.
 	zone atomic.Value
 
+	// reports, if set, is a func(*client.Report) that changes each report.
+	reports atomic.Value
+
 	mu    sync.Mutex
 	asked []*http.Request
 }

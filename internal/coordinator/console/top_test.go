@@ -113,3 +113,13 @@ func TestEveryViewShowsUnverifiedAnswersAndGaps(t *testing.T) {
 	b.open(p.url + "?k=3&by=requests&key=/a")
 	b.see("#item-body", "≥ 22,500")
 }
+
+func TestARowWithNothingBelowItOpensItsKey(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	b.answerWith(`(a) => a.items && Object.assign(a, {items: [{...a.items[0], key: "192.0.2.1/"}]})`)
+	b.open(p.url + "?view=top&of=client&depth=1")
+	b.see("#ranking", "192.0.2.1/")
+	b.click("#ranking a")
+	b.see("#item-key", "192.0.2.1/")
+}

@@ -216,6 +216,13 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		for i := range a.Items {
 			a.Items[i].Also, a.Items[i].HitRatio = map[string]client.Bounds{"misses": {Lower: 7, Upper: a.UnlistedUpper}}, new(random.Float64()/2+0.1)
 		}
+		for _, it := range a.Items[:min(1, len(a.Items))] {
+			const kinds = `(a, it) => [m.ofTop.ranked(a, it), m.ofTop.answered(a, it), m.ofTop.count(a, "misses", it.also.misses), m.ofTop.ratio(a, it.hit_ratio), m.ofTop.traffic(a)].map((f) => f.kind).join(" ")`
+			want := fmt.Sprint(a.RankedFigure(it).Kind(), a.AnsweredFigure(it).Kind(), a.Figure("misses", it.Also["misses"]).Kind(), a.RatioFigure(it.HitRatio, nil).Kind(), a.TrafficFigure().Kind())
+			if got := b.call("figure.js", kinds, now, a, it); got != want {
+				t.Fatalf("the console's figures are of the kinds %s, and the client's %s", got, want)
+			}
+		}
 		var file strings.Builder
 		display.CSV(&file, display.TopRows(&a, now, also...))
 		if got := b.call("csv.js", "m.csv", now, a, also); got != file.String() {

@@ -59,6 +59,22 @@ func (d *desk) askDeep(t *testing.T, k int) (rounds, bytes int) {
 	return len(r.rounds), bytes
 }
 
+// Upkeep asks a view by rise for no rises. A question on that view may end after one round, and then opens no rough row.
+func TestAViewByRiseGetsNoPrioritiesWhoeverAsksIt(t *testing.T) {
+	d, _ := newSteadyDesk(t)
+	options := d.options(0, math.Inf(1))
+	options.Depth = 200
+	_, r := d.askWith(t, 0, 10, d.branches(0), options)
+	q := r.job.(*Query)
+	for depth, want := range map[int]bool{0: true, item.ByRise: false} {
+		g := *d.views[0].guess
+		g.forecast, g.encoding, q.Selection.Depth = nil, nil, depth
+		if q.encode(&g); (g.encoding.Priorities != nil) != want {
+			t.Errorf("with the selection %+v it has %d priorities", q.Selection, len(g.encoding.Priorities))
+		}
+	}
+}
+
 func TestASmallQuestionOnADeepViewPaysForItsOwnK(t *testing.T) {
 	t.Parallel()
 	d, r := newSteadyDesk(t)

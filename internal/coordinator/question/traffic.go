@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// fetchedCounter is the counter of what crosses a branch's link.
-	fetchedCounter = "bytes_missed"
+	// FetchedCounter is the counter of what crosses a branch's link.
+	FetchedCounter = "bytes_missed"
 	byLinkShare    = "link_share"
 )
 
@@ -192,11 +192,16 @@ func (svc *Service) group(selection item.Selection, seconds float64, members []*
 	if late := coverage.LateStart; late != nil {
 		g.LateStart, g.NothingCounted = late.Branches, late.NothingCounted
 	}
-	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
-		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
+	if fetched, counted := sums[FetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, FetchedCounter) {
+		g.LinkShare = new(LinkShare(float64(fetched), seconds, g.LinkKbps))
 	}
 	g.FetchingNow = fetchingOf(members, g.LinkKbps)
 	return g
+}
+
+// LinkShare returns the part of a link that so many bytes take in so many seconds.
+func LinkShare(bytes, seconds float64, kbps int) float64 {
+	return 8 * bytes / seconds / (1000 * float64(kbps))
 }
 
 // sortGroups puts first what needs attention most, and last the groups of which the figure is not known.
@@ -212,7 +217,7 @@ func sortGroups(groups []client.Group, order string) {
 		switch order {
 		case NameLabel:
 		case byLinkShare:
-			c = cmp.Or(cmp.Compare(rising(fullest(a), -1), rising(fullest(b), -1)), falling(fetchedCounter), falling("requests"))
+			c = cmp.Or(cmp.Compare(rising(fullest(a), -1), rising(fullest(b), -1)), falling(FetchedCounter), falling("requests"))
 		case "hit_ratio":
 			c = cmp.Compare(rising(a.HitRatio, 1), rising(b.HitRatio, 1))
 		case "byte_hit_ratio":

@@ -20,8 +20,8 @@ func TestTrafficTakesALinksRateFromTheRosterThatItWasAskedUnder(t *testing.T) {
 }
 
 func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
-	svc := New(Config{Fleet: &fleet.Fleet{}, Counters: []string{fetchedCounter}})
-	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
+	svc := New(Config{Fleet: &fleet.Fleet{}, Counters: []string{FetchedCounter}})
+	counting := &share{values: map[string]client.Count{FetchedCounter: 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
 	idle := &share{part: &answerPart{}}
 	counting.Kbps, idle.Kbps = 8, 8
 	g := svc.group(item.Selection{Since: 1}, 1, []*share{counting, idle})
