@@ -5,6 +5,7 @@
 typedef struct {
     ngx_open_file_t *spool;
     ngx_open_file_t *lost;
+    ngx_fd_t busy;
     ngx_flag_t personal;
 } main_conf_t;
 
@@ -47,10 +48,15 @@ has_client(const ngx_http_request_t *r)
 static ngx_int_t
 header_filter(ngx_http_request_t *r)
 {
-    if (has_client(r)) {
-        treetop_request_reply(r);
+    ngx_int_t rc;
+
+    if (!has_client(r)) {
+        return next_header_filter(r);
     }
-    return next_header_filter(r);
+    treetop_request_reply(r);
+    rc = next_header_filter(r);
+    treetop_request_note_status(r);
+    return rc;
 }
 
 /* After a redirect, this comes before another upstream can take the earlier one's place. */
@@ -86,6 +92,7 @@ start_process(ngx_cycle_t *cycle)
         next_header_filter = ngx_http_top_header_filter;
         ngx_http_top_header_filter = header_filter;
         treetop_spool_start(conf->spool, conf->lost, cycle->log);
+        treetop_busy_start(conf->busy, cycle->log);
         treetop_requests_start(cycle->log);
     }
     return NGX_OK;
@@ -164,6 +171,7 @@ set_spool(ngx_conf_t *cf, ngx_command_t *cmd, void *data)
     if (conf->spool == NULL || conf->lost == NULL) {
         return NGX_CONF_ERROR;
     }
+    conf->busy = treetop_busy_open(cf, &conf->spool->name);
     conf->personal = wants_personal(&conf->spool->name);
     return NGX_CONF_OK;
 }
