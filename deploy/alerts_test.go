@@ -35,7 +35,7 @@ func TestAlertsNameRealSeries(t *testing.T) {
 	t.Parallel()
 	exported := scrapeEverything(t)
 	// Series that name a branch are there only while it is in trouble. TestAlertsNameRealSeriesOfBranches in internal/coordinator checks those.
-	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|link_share|per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
+	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|(least_)?link_share|(least_)?per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
 	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(alerts, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the alerts name no series")

@@ -21,6 +21,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // listsAtOnce are asked for together. They use different links, but one coordinator.
@@ -38,6 +39,8 @@ type prewarmCommand struct {
 	question                client.Question
 	each, scheme, host, dir string
 	uncached                bool
+	// hasStatuses means that the fleet's counts show which hits were not of a GET.
+	hasStatuses bool
 }
 
 func newPrewarmCommand() *cobra.Command {
@@ -48,8 +51,9 @@ func newPrewarmCommand() *cobra.Command {
 		Long: `List each region's top objects as URLs, to fill its caches with. Each line has a region, a tab and
 a URL. With --dir, each region gets a file of URLs alone.
 
-A list has only URLs that one of the region's caches has served from its store, as bytes_saved
-shows. So it has no form's target, no private page and no tunnel.
+A list has only URLs that one of the region's caches has served from its store to a GET, as
+bytes_saved shows. So it has no form's target, no private page and no tunnel. Characters that curl
+or a shell would expand within quotes are escaped.
 
 Visitors choose keys, hosts included, so give --prefix if your caches serve any host.
 If some list is incomplete, it is that of the branches that answered, and the command exits with 3.`,
@@ -96,11 +100,13 @@ func (p *prewarmCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	if !p.uncached {
-		if fleet, err := c.Fleet(cmd.Context()); err != nil {
+		fleet, err := c.Fleet(cmd.Context())
+		if err != nil {
 			return err
 		} else if !slices.Contains(fleet.Counters, savedCounter) {
 			return usagef("this fleet does not count %s, so nothing says what a cache stores: %s", savedCounter, uncachedAdvice)
 		}
+		p.hasStatuses = slices.Contains(fleet.Spaces, client.OfStatus)
 	}
 	scopes, err := p.scopes(cmd.Context(), c)
 	if err != nil {
@@ -192,7 +198,11 @@ func (p *prewarmCommand) list(ctx context.Context, c *client.Client, where []str
 		if err != nil {
 			return urlList{}, err
 		}
-		list := p.urlsIn(a)
+		others, err := p.savedByOtherMethods(ctx, c, where, a)
+		if err != nil {
+			return urlList{}, err
+		}
+		list := p.urlsIn(a, others)
 		if len(list.urls) == 0 && list.uncached > 0 && a.PartlyCounted[savedCounter].Never > 0 {
 			return list, errors.New("the logs do not say what was served from a cache: log the cache's status, or " + uncachedAdvice)
 		}
@@ -202,7 +212,46 @@ func (p *prewarmCommand) list(ctx context.Context, c *client.Client, where []str
 	}
 }
 
-func (p *prewarmCommand) urlsIn(a *client.Answer) urlList {
+// savedByPath has some saved bytes by the key of a path, without its first slash. A key that was cut short ends in an ellipsis.
+type savedByPath map[string]client.Count
+
+func (s savedByPath) of(key string) (saved client.Count) {
+	path, _, _ := strings.Cut(strings.TrimPrefix(key, "/"), "?")
+	for other, n := range s {
+		if start, isCut := strings.CutSuffix(other, "…"); other == path || isCut && strings.HasPrefix(path, start) {
+			saved += n
+		}
+	}
+	return saved
+}
+
+// savedByOtherMethods returns what requests that were no GETs have saved in an answer's window. It is asked after that answer, and so lacks none of them.
+func (p *prewarmCommand) savedByOtherMethods(ctx context.Context, c *client.Client, where []string, objects *client.Answer) (savedByPath, error) {
+	if !p.hasStatuses {
+		return nil, nil
+	}
+	a, err := c.Top(ctx, client.Question{
+		Of: client.OfStatus, Suffix: []string{item.NotGET}, By: savedCounter, K: largestK, Where: where, Wait: p.question.Wait,
+		Since: *cmp.Or(objects.Since, new(time.Time)), Until: *cmp.Or(objects.Until, new(time.Time)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if objects.Status == client.Exact && slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return !m.Answered() }) {
+		return nil, errors.New("some branches stopped answering while the list was made: ask again")
+	}
+	saved := savedByPath{}
+	for _, it := range a.Items {
+		_, path, _ := strings.Cut(strings.TrimSuffix(it.Key, item.NotGET), "/")
+		if start, _, isCut := strings.Cut(path, "…"); isCut {
+			path = start + "…"
+		}
+		saved[path] += it.Lower
+	}
+	return saved, nil
+}
+
+func (p *prewarmCommand) urlsIn(a *client.Answer, others savedByPath) urlList {
 	list := urlList{answer: a}
 	for _, it := range a.Items {
 		saved := it.Also[savedCounter].Lower
@@ -214,7 +263,7 @@ func (p *prewarmCommand) urlsIn(a *client.Answer) urlList {
 			return list
 		case !ok:
 			list.noURL++
-		case saved == 0 && !p.uncached:
+		case saved <= others.of(it.Key) && !p.uncached:
 			list.uncached++
 		default:
 			list.urls = append(list.urls, address)
@@ -236,7 +285,7 @@ func (p *prewarmCommand) write(cmd *cobra.Command, value string, found urlList) 
 		cmd.PrintErrf("%s: left out %s; give --host if the keys have none\n", display.Safe(value), counted(found.noURL, "key that is no URL", "keys that are no URLs"))
 	}
 	if found.uncached > 0 {
-		cmd.PrintErrf("%s: left out %s that no cache has served from its store\n", display.Safe(value), counted(found.uncached, "URL", "URLs"))
+		cmd.PrintErrf("%s: left out %s that no cache has served from its store to a GET\n", display.Safe(value), counted(found.uncached, "URL", "URLs"))
 	}
 	for _, note := range display.CoverageNotes(a.Coverage, a.Branches, time.Now()) {
 		cmd.PrintErrln(display.Safe(value + ": " + note))
@@ -268,7 +317,7 @@ func urlOf(key, scheme, host string) (string, bool) {
 
 // expandable has the characters that a shell acts on even within double quotes, that end a quotation, or that curl takes for a pattern.
 // A server reads each the same once it is escaped. Those that divide a query must stay, so a list is for xargs or a file of URLs.
-const expandable = "$`\\\"'!{}[]<>|"
+const expandable = "$`\\\"'{}[]<>|"
 
 // inert escapes what follows a key's host.
 func inert(key string) string {

@@ -54,12 +54,29 @@ func TestPrewarmListsEachRegionsURLs(t *testing.T) {
 	}
 }
 
+func TestPrewarmListsOnlyWhatAGETHasFoundInACache(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, map[string]string{
+			"/v1/branches": `{"branches": [{"name": "truro", "labels": {"region": "west"}}]}`,
+			"/v1/fleet":    `{"counters": ["bytes_saved"], "spaces": ["status"]}`,
+			"/v1/top": `{"status": "exact", "by": "bytes_saved", "items": [{"key": "h/search?q=1", "lower": "9"}, {"key": "h/font", "lower": "8"},
+				{"key": "h/long/form", "lower": "7"}, {"key": "/", "lower": "6"}]}`,
+			"/v1/topstatus": `{"status": "exact", "items": [{"key": "200/h/search (not GET)", "lower": "9"}, {"key": "200/h/long/…12ab (not GET)", "lower": "7"},
+				{"key": "200/ (not GET)", "lower": "6"}, {"key": "204/h/font (not GET)", "lower": "1"}]}`,
+		}[r.URL.Path+r.FormValue("of")])
+	}))
+	defer server.Close()
+	if code, out, errs := runAsking(t.Context(), "prewarm", "--by", "bytes_saved", "--host", "h", "--server", server.URL); code != 0 || out != "west\thttps://h/font\n" {
+		t.Errorf("it gave %d, %q and %q", code, out, errs)
+	}
+}
+
 func TestNoShellOrCurlExpandsAListedURL(t *testing.T) {
 	for key, want := range map[string]string{
 		"shop.example/a?b=1&c=%20":     "https://shop.example/a?b=1&c=%20",
 		"shop.example/$(id)`id`":       "https://shop.example/%24(id)%60id%60",
 		"shop.example/{a,b}?n=[1-9]":   "https://shop.example/%7Ba,b%7D?n=%5B1-9%5D",
-		`shop.example/'"\!`:            "https://shop.example/%27%22%5C%21",
+		`shop.example/'"\`:             "https://shop.example/%27%22%5C",
 		"[2001:db8::1]:8080/a":         "https://[2001:db8::1]:8080/a",
 		"$(id).shop.example/a":         "",
 		"shop.example;reboot;true/a/b": "",

@@ -139,7 +139,7 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 		}
 		q.addOthers(&it, &verdict, i, counters)
 		if q.Also != 0 && !full && len(a.Missing) > 0 {
-			it.Answered = q.answered(&it, &verdict, i, counters, absent)
+			it.Answered = q.answered(&it, &counted, i, counters, absent)
 		}
 		a.Items = append(a.Items, it)
 	}

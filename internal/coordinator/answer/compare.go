@@ -34,15 +34,13 @@ func (q Question) addOthers(it *client.Item, verdict *proof.Verdict, i int, coun
 }
 
 // answered returns an item's figures over just the branches that answered, or nil unless all are known.
-// With none absent those are its lower bounds: one shop's gap must not take away every ratio of the fleet.
+// The verdict is on what was counted by name: one shop's gap must not take away every ratio of the fleet.
 func (q Question) answered(it *client.Item, verdict *proof.Verdict, i int, counters []string, absent bool) *client.Answered {
 	a, ranked := &client.Answered{Values: map[string]client.Count{}}, q.Selection.Counter
 	for _, counter := range q.Also.With(ranked).All() {
 		total, known := uint64(it.Lower), true
-		if absent {
-			total, known = verdict.Answered(counter, i)
-		} else if counter != ranked {
-			total = verdict.Also(counter, i).Lower
+		if absent || counter != ranked {
+			total, known = verdict.AnsweredTotal(counter, i)
 		}
 		switch {
 		case counter == ranked && q.Selection.Rises():
@@ -66,6 +64,10 @@ func Unlike(s *proof.Source) *report.Absence {
 		a.Lost = Loss(lost)
 	}
 	switch _, bounded := s.Before.Unnamed.Most(s.Selection.Counter); {
+	case s.Before.Unnamed.Reason(0) == item.NotKept:
+		a.Gap, why = true, "it keeps personal data only for the time that 'treetop settings' gives, and has none for the start of the earlier window"
+	case s.Before.Unnamed.Reason(0) == item.NotCounted:
+		a.Gap, why = true, "it did not count this key space in all of the earlier window"
 	case !bounded:
 		a.Gap, why = logFaults[s.Before.Unnamed.Reason(0)] != "", "the earlier window lacks lines of its log"
 	case s.Before.Lost.Any():

@@ -69,7 +69,8 @@ func TestAViewByRiseGetsNoPrioritiesWhoeverAsksIt(t *testing.T) {
 	for depth, want := range map[int]bool{0: true, item.ByRise: false} {
 		g := *d.views[0].guess
 		g.forecast, g.encoding, q.Selection.Depth = nil, nil, depth
-		if q.encode(&g); (g.encoding.Priorities != nil) != want {
+		q.encode(&g)
+		if (g.encoding.Priorities != nil) != want {
 			t.Errorf("with the selection %+v it has %d priorities", q.Selection, len(g.encoding.Priorities))
 		}
 	}

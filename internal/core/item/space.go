@@ -48,3 +48,7 @@ func (s Space) Name() string { return spaceNames[s] }
 
 // Personal reports whether the space's keys say something about a person.
 func (s Space) Personal() bool { return s == Clients || s == Agents }
+
+// NotGET ends the key, among the Statuses, of a path at which a cache has served stored replies to another method than GET or HEAD.
+// An object's key does not say its method, so only this tells a form's target from what a GET can load.
+const NotGET = " (not GET)"

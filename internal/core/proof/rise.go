@@ -87,8 +87,8 @@ func (v Verdict) ByRise(k int) Verdict {
 	known := Verdict{question: q, parts: v.parts, k: k, bounded: true, complete: v.complete, rival: Row{Upper: saturate(rest, floors)}}
 	rises, places := make([]Row, len(v.rows)), []int{}
 	for i, row := range v.rows {
-		now, hasNow := v.answeredTotal(item.Now, i)
-		before, hasBefore := v.answeredTotal(item.Before, i)
+		now, hasNow := v.AnsweredTotal(item.Now, i)
+		before, hasBefore := v.AnsweredTotal(item.Before, i)
 		if !hasNow || !hasBefore {
 			known.rival = stronger(known.rival, Row{Upper: saturate(v.Share(row).Upper, floors)})
 		} else if now > before {
@@ -122,8 +122,8 @@ func (v Verdict) ByRise(k int) Verdict {
 	return result
 }
 
-// answeredTotal is Answered for any verdict.
-func (v Verdict) answeredTotal(counter, i int) (total uint64, known bool) {
+// AnsweredTotal is Answered for any verdict.
+func (v Verdict) AnsweredTotal(counter, i int) (total uint64, known bool) {
 	if !v.complete {
 		return v.Answered(counter, i)
 	} else if v.also[counter] == nil {

@@ -94,9 +94,9 @@ func (p *Parser) others(object string) (o Others) {
 	}
 	status, hasStatus := statusCode(e.status.text)
 	host := object[:strings.IndexByte(object, '/')+1]
-	// under returns the end of a key: the host, and for an error the path too.
-	under := func(isError bool) string {
-		if !isError {
+	// under returns the end of a key: the host, and for an error or the like the path too.
+	under := func(withPath bool) string {
+		if !withPath {
 			return strings.TrimPrefix(host, "/")
 		}
 		path, _, _ := strings.Cut(object, "?")
@@ -110,6 +110,9 @@ func (p *Parser) others(object string) (o Others) {
 	}
 	if hasStatus {
 		o.keys[item.Statuses] = code(status) + under(status >= 400)
+	}
+	if hasStatus && status < 400 && e.isHitOfAnotherMethod() {
+		o.keys[item.Statuses] = code(status) + under(true) + item.NotGET
 	}
 	if d := e.details[typeDetail]; d.given {
 		media, _, _ := strings.Cut(d.text, ";")
@@ -131,6 +134,11 @@ func (p *Parser) others(object string) (o Others) {
 		o.keys[item.Agents] = e.plainText(d.text, mostAgentBytes)
 	}
 	return o
+}
+
+// isHitOfAnotherMethod reports whether the cache served a stored reply to what a GET would not ask for, such as a POST.
+func (e *entry) isHitOfAnotherMethod() bool {
+	return (e.outcome == hit || e.saved > 0) && e.method != "" && !strings.EqualFold(e.method, "GET") && !strings.EqualFold(e.method, "HEAD")
 }
 
 // withoutPort returns an address that may be followed by a port, which is new with each connection.

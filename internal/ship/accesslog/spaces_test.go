@@ -61,6 +61,8 @@ func TestWhichKeysALineHasInTheOtherSpaces(t *testing.T) {
 	}{
 		{Rules{}, front + `"GET /a?x=1 HTTP/1.1" 502 5 "-" "Till \x22two\x22"`,
 			`agent Till "two"|client 10.0.0.7/|status 502/a; lacks [origin type]`},
+		{Rules{}, front + `"POST /search?x=1 HTTP/1.1" 200 5 "-" "-" host=h cache=HIT`, `agent (none)|client 10.0.0.7/h/|status 200/h/search (not GET); lacks [origin type]`},
+		{Rules{}, front + `"POST /search?x=1 HTTP/1.1" 200 5 "-" "-" host=h cache=MISS`, `agent (none)|client 10.0.0.7/h/|status 200/h/; lacks [origin type]`},
 		{Rules{}, `shop.example:443 ` + front + `"GET /a HTTP/1.1" 200 5 "-" "-" content_type="Image/PNG; q=1" upstream="10.1.1.1:80, unix:/run/a.sock"`,
 			`agent (none)|client 10.0.0.7/shop.example/|origin unix:%2Frun%2Fa.sock/200/shop.example/|status 200/shop.example/|type image/png; lacks []`},
 		{Rules{}, front + `"GET /a HTTP/1.1" 404 5 "-" "` + strings.Repeat("é", 99) + `aé\x00" host=h upstream=-`,
