@@ -60,6 +60,8 @@ type History struct {
 	Branches int `json:"branches"`
 	// Points go from the oldest to the present period, which is still under way. A period that the fleet does not keep has none.
 	Points []Point `json:"points"`
+	// NotKept is how many of the periods that were asked for have none.
+	NotKept int `json:"not_kept,omitempty"`
 }
 
 // A Point is an ItemAnswer for one period, without its holders. It has snapshots of its own.

@@ -98,11 +98,11 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 	if h.output != outputTable {
 		printCoverage(cmd, display.HistoryCoverage(history), history.Branches)
 	}
+	if h.output != outputTable && (history.Status != client.Exact || history.NotKept > 0) {
+		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history, time.Now())))
+	}
 	if err != nil || history.Status == client.Exact {
 		return err
-	}
-	if h.output != outputTable {
-		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history, time.Now())))
 	}
 	for _, p := range history.Points {
 		err = cmp.Or(err, h.coverage.judge(p.MinCoverage, p.Status, p.Unverified, len(p.Missing), history.Branches))

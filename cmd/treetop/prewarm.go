@@ -258,6 +258,10 @@ func (p *prewarmCommand) urlsIn(a *client.Answer, others savedByPath) urlList {
 		if a.By == savedCounter {
 			saved = it.Lower
 		}
+		// The bounds may have hits of a branch that is away, whose methods are not known.
+		if it.Answered != nil {
+			saved = it.Answered.Values[savedCounter]
+		}
 		switch address, ok := urlOf(it.Key, p.scheme, p.host); {
 		case len(list.urls) == p.question.K:
 			return list

@@ -102,6 +102,9 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 	for _, note := range CoverageNotes(lasting, h.Branches, now) {
 		s += " " + note
 	}
+	if h.NotKept > 0 {
+		s += fmt.Sprintf(" This leaves out %s that the fleet does not keep.", counted(h.NotKept, periodName(h.Period), periodName(h.Period)+"s"))
+	}
 	return s + fmt.Sprintf(" The last %s is still under way.", periodName(h.Period))
 }
 

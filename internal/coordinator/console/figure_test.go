@@ -273,3 +273,16 @@ func (f troubled) readSeries(readings map[string]reading) {
 	readings["the series of top"] = reading{lower, value(`standing_upper\{counter="misses"`) != lower || value(`standing_exact\{question="keys`) == "0"}
 	readings["the series of traffic"] = reading{value(`traffic_sum\{.*counter="misses"`), value("traffic_missing_branches") != "0" || value("traffic_written_off_branches") != ""}
 }
+
+func TestAHistorySaysHowManyPeriodsItLeavesOut(t *testing.T) {
+	t.Parallel()
+	f := troubled{T: t, Fleet: launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, CoordinatorArgs: []string{"--retention", "48h"}})}
+	f.send(0, 1)
+	if table := strings.Join(strings.Fields(f.run("history", "--period", "month", "--points", "13")), " "); !regexp.MustCompile(`leaves out 1[12] months that the fleet does not keep`).MatchString(table) {
+		t.Error(table)
+	}
+	b := openTab(t)
+	b.open(f.CoordinatorURLs[0])
+	b.click(`#panels .over-time button[value="month"]`)
+	b.see("#panels .over-time", "periods that the fleet does not keep")
+}

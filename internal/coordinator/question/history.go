@@ -66,6 +66,7 @@ func (svc *Service) readHistory(query *httpapi.Query, q *Request) {
 		query.Failf("period must be %s, %s, %s or %s, not %q", client.FiveMinutes, client.Hour, client.Day, client.Month, q.Period)
 	}
 	count := int64(query.Uint("points", period.usual, 1, period.most))
+	q.Points = int(count)
 	q.WithSnapshots = query.Bool("snapshots") || !query.Has("snapshots")
 	calendar, now, oldest := svc.Calendar(), q.Read.Unix(), svc.OldestKept()
 	for i := range count {
@@ -104,6 +105,7 @@ func (svc *Service) answerHistory(ctx context.Context, q *Request) (*Reply, erro
 		return nil, err
 	}
 	history.Points = slices.DeleteFunc(history.Points, func(p client.Point) bool { return p.Status == "" })
+	history.NotKept = q.Points - len(history.Points)
 	for _, counter := range unusedCounters(q.Needed, uses...) {
 		for _, p := range history.Points {
 			leaveOut(counter, &p.Coverage, p.Lower, p.Totals)

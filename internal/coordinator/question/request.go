@@ -83,8 +83,9 @@ type Request struct {
 	Label, Order string
 	// Needed is a counter that the answer must have, though no branch uses it.
 	Needed string
-	// A history has points of one Period, with Only one counter unless that is "".
+	// A history asks for so many Points of one Period, with Only one counter unless that is "".
 	Period        client.Period
+	Points        int
 	Only          string
 	WithSnapshots bool
 

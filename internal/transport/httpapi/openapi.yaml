@@ -1433,6 +1433,7 @@ components:
         zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
         period: {type: string, enum: [5m, hour, day, month]}
         branches: {type: integer, description: How many branches the question covers.}
+        not_kept: {type: integer, description: "How many of the periods that were asked for have no point, since the fleet does not keep them."}
         points:
           type: array
           description: From the oldest to the present period, which is still under way. A period that the fleet does not keep has none.

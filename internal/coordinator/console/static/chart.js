@@ -43,7 +43,7 @@ export function historySection(subject, { of = "", by, where = [], wait = "" }, 
 // The middle of a month is in that month in any zone.
 const monthOf = ({ since, until }) => new Date((Date.parse(since) + Date.parse(until)) / 2).toISOString().slice(0, 7);
 
-function chart({ points, period, branches, zone = "UTC" }, by) {
+function chart({ points, period, branches, not_kept = 0, zone = "UTC" }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
   const before = (p) => p.status === "exact" && p.late_start?.nothing_counted && !hasLoss(p);
   const whole = (p) => ofItem.count(p, by).kind === exact || before(p);
@@ -69,6 +69,7 @@ function chart({ points, period, branches, zone = "UTC" }, by) {
   const notes = [
     largest > 0n ? `The tallest is ${figure(by, { kind: points.every(whole) ? exact : bounded, value: largest })}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
     ["day", "month"].includes(period) && zoneNote(zone, [...points.map((p) => p.since), points.at(-1).until]),
+    not_kept > 0 && `This leaves out ${counted(not_kept, "period", "periods")} that the fleet does not keep.`,
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
     ...coverageNotes({ ...allClosures(points), written_off: allLosses(points), removed: points[0].removed }, branches),
