@@ -276,7 +276,8 @@ func (f troubled) readSeries(readings map[string]reading) {
 
 func TestAHistorySaysHowManyPeriodsItLeavesOut(t *testing.T) {
 	t.Parallel()
-	f := troubled{T: t, Fleet: launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, CoordinatorArgs: []string{"--retention", "48h"}})}
+	retention := []string{"--retention", "48h"}
+	f := troubled{T: t, Fleet: launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: retention, CoordinatorArgs: retention})}
 	f.send(0, 1)
 	if table := strings.Join(strings.Fields(f.run("history", "--period", "month", "--points", "13")), " "); !regexp.MustCompile(`leaves out 1[12] months that the fleet does not keep`).MatchString(table) {
 		t.Error(table)
