@@ -75,7 +75,7 @@ type ReportRow struct {
 	Missing   int `json:"missing,omitempty"`
 	LateStart int `json:"late_start,omitempty"`
 	Removed   int `json:"removed,omitempty"`
-	// Counts are lower bounds if a branch is Missing, and so is each that is PartlyCounted.
+	// Counts are lower bounds if a branch is Missing or has a LateStart, and so is each that is PartlyCounted. Report.Figure says so.
 	Counts        map[string]Count `json:"counts"`
 	PartlyCounted []string         `json:"partly_counted,omitempty"`
 	HitRatio      *float64         `json:"hit_ratio,omitempty"`
@@ -97,6 +97,7 @@ func (r ReportRow) Status() Status {
 // A ReportTop has the largest objects of a month.
 type ReportTop struct {
 	// Only if Status is Exact are they proven to be the top, with these values. Otherwise the values are lower bounds.
+	// They are of what was counted: Report.ObjectFigure also allows for what the report's Total lacks.
 	Status  Status         `json:"status"`
 	By      string         `json:"by"`
 	Objects []ReportObject `json:"objects"`
@@ -137,8 +138,8 @@ func (r *Report) Rows() [][]string {
 			cells := []string{r.Month, kind, row.Name, row.Labels[r.Group], string(status)}
 			for _, counter := range r.Counters {
 				cell := ""
-				if n := row.Counts[counter]; n > 0 || row.Missing == 0 && !slices.Contains(row.PartlyCounted, counter) {
-					cell = strconv.FormatUint(uint64(n), 10)
+				if f := r.Figure(row, counter); f.Kind() != UnknownFigure {
+					cell = strconv.FormatUint(uint64(f.Value()), 10)
 				}
 				cells = append(cells, cell)
 			}
@@ -163,6 +164,11 @@ func (r *Report) Rows() [][]string {
 		cells := make([]string, len(rows[0]))
 		first := copy(cells, []string{r.Month, "object", object.Key, "", string(r.Top.Status)})
 		cells[first+max(0, slices.Index(r.Counters, r.Top.By))] = strconv.FormatUint(uint64(object.Value), 10)
+		// An object may lack all that the total lacks.
+		cells[len(cells)-3] = strconv.Itoa(r.Total.LateStart)
+		if slices.Contains(r.Total.PartlyCounted, r.Top.By) {
+			cells[len(cells)-1] = r.Top.By
+		}
 		rows = append(rows, cells)
 	}
 	leftOut := func(why, branch string) {

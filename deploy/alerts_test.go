@@ -35,7 +35,7 @@ func TestAlertsNameRealSeries(t *testing.T) {
 	t.Parallel()
 	exported := scrapeEverything(t)
 	// Series that name a branch are there only while it is in trouble. TestAlertsNameRealSeriesOfBranches in internal/coordinator checks those.
-	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|link_share|per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
+	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|(least_)?link_share|(least_)?per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
 	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(alerts, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the alerts name no series")
@@ -148,6 +148,26 @@ tests:
           - {labels: '{alertname="TreetopServerErrors",branch="hull"}', value: 1}
           - {labels: '{alertname="TreetopHitRatioFell",branch="york"}', value: 1}
           - {labels: '{alertname="TreetopLinkFull",branch="ely"}', value: 1}
+`)
+}
+
+func TestAlertsGoByLowerBoundsWhereABatchLeftACounterOut(t *testing.T) {
+	t.Parallel()
+	testRules(t, `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_traffic_least_per_second{branch="hull",counter="errors_5xx"}', values: '2x10'}
+      - {series: 'treetop_traffic_least_link_share{branch="hull"}', values: '0.9x10'}
+      - {series: 'treetop_traffic_least_per_second{branch="york",counter="errors_5xx"}', values: '0.2x10'}
+      - {series: 'treetop_traffic_least_per_second{branch="york",counter="requests"}', values: '9x10'}
+    promql_expr_test:
+      - expr: 'count by (alertname, branch) (ALERTS{alertstate="firing",branch!=""})'
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TreetopServerErrors",branch="hull"}', value: 1}
+          - {labels: '{alertname="TreetopLinkFull",branch="hull"}', value: 1}
 `)
 }
 
