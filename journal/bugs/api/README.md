@@ -59,3 +59,14 @@
 | [4010](4010-a-long-where-got-a-bare-431.md) | A long `where` got a bare 431 |
 | [4012](4012-rounds-counted-only-the-last-asking.md) | `rounds` counted only the last asking |
 | [4013](4013-close-refused-a-long-list.md) | `close` refused more than about 340 branches |
+| [4301](4301-a-rise-gave-rough-counts-as-exact.md) | A rise gave rough counts as exact |
+| [4302](4302-a-reports-objects-hid-a-partial-counter.md) | A report's objects hid a partly counted counter |
+| [4303](4303-a-report-compared-the-fleet-with-one-shop.md) | A report compared the fleet with one shop |
+| [4304](4304-the-overview-showed-a-part-as-the-whole.md) | The overview showed a part as the whole |
+| [4305](4305-every-client-was-new.md) | Every client was new beside a window that had expired |
+| [4306](4306-the-consoles-report.md) | The console's report differed from the command's |
+| [4307](4307-closed-shops-and-clients-in-the-console.md) | Closed shops had no mark, and a client led to itself |
+| [4308](4308-try-called-an-unread-log-exact.md) | `try` called an unread log exact |
+| [4309](4309-prewarm-listed-a-cached-post.md) | `prewarm` listed a cached POST, and text that a shell expands |
+| [4310](4310-one-short-batch-silenced-alerts.md) | One short batch silenced a shop's alerts |
+| [4311](4311-a-late-start-passed-for-a-whole-month.md) | A late start passed for a whole month, and a history dropped months |

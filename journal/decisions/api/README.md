@@ -23,3 +23,4 @@
 | [3320](3320-one-line-for-an-incomplete-answer.md) | One line for an incomplete answer | |
 | [3321](3321-closed-branches.md) | Closed branches | |
 | [4020](4020-one-path-for-questions.md) | One path for every question |  |
+| [4300](4300-one-type-of-figure.md) | One type of figure |  |
