@@ -330,9 +330,10 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	y.wipe("coordinator0")
 	y.hq = y.startHQ(0)
 	y.hq.awaitReady()
-	y.awaitStored(y.hq, totals.Month, day(2, 1))
-	y.awaitStored(y.hq, totals.Day, day(3, 1))
-	y.awaitStored(y.hq, totals.Hour, day(3, 2).Add(9*time.Hour))
+	for kind, at := range map[totals.Kind]time.Time{totals.Month: day(2, 1), totals.Day: day(3, 1), totals.Hour: day(3, 2).Add(9 * time.Hour)} {
+		y.awaitStored(y.hq, kind, at)
+		y.awaitRecord(y.hq, kind, at, func(r *totals.Record) bool { return r.Of("a2") != nil }) // the others' may come from the branches first
+	}
 	standby.stop()
 
 	y.wipe("a2")
