@@ -163,6 +163,9 @@ func (c *copier) settleStarts() error {
 	if current != read && !hasWorker && c.runs.workdirs != nil && hasCompiledSince(c.workdir(), current) {
 		c.compiling = current
 	}
+	if current != c.awaitedStart { // a new start has its own time to come into sight
+		c.awaitedStart, c.awaited = current, time.Time{}
+	}
 	return c.await(current != "" && !isAlive && !hasManager || hasWorker && c.cursor == nil && c.leftEnd == 0)
 }
 

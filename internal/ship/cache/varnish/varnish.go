@@ -80,6 +80,8 @@ type copier struct {
 	finished bool
 	// awaited is the time since which a started Varnish has been out of sight with no loss recorded, or zero.
 	awaited time.Time
+	// awaitedStart names the start that was running at the last look, or is empty.
+	awaitedStart string
 	// disguisesParts says that the parts of ESI pages are wanted, and that varnishncsa has no flag for them.
 	disguisesParts bool
 	// personal says that the lines are to have clients and agents.
