@@ -175,6 +175,18 @@ func withoutClosure(closures []client.Closure, open client.Closure) (left []clie
 	return left
 }
 
+// withPresentEnded returns closures in which the one that has begun lasts no longer than a new one, if that spans the present too.
+func withPresentEnded(closures []client.Closure, added client.Closure, now time.Time) []client.Closure {
+	closures = slices.Clone(closures)
+	for i, c := range closures {
+		spans := added.Since.Before(now.Add(clocksDiffer)) && added.Until.After(now)
+		if spans && !c.Since.After(now) && endOf(c).After(added.Until) {
+			closures[i].Until = added.Until
+		}
+	}
+	return closures
+}
+
 // changeClosures returns the roster after a change. A branch with too many closures forgets the
 // oldest that have ended, and is then asked about those times like any other.
 func (r *Roster) changeClosures(change client.ClosureChange, now time.Time) (*Roster, error) {
@@ -191,11 +203,11 @@ func (r *Roster) changeClosures(change client.ClosureChange, now time.Time) (*Ro
 		if _, ok := r.Find(name); !ok {
 			return nil, fmt.Errorf("%w: it has no branch %.80q", ErrClosure, name)
 		}
-		closures := withClosure(r.closures[name], period)
+		closures := r.closures[name]
 		if change.Reopen {
-			closures = withoutClosure(r.closures[name], period)
-		} else if period.Since.Before(now.Add(clocksDiffer)) && period.Until.After(now) { // it gives the present closure its end
-			closures[slices.IndexFunc(closures, func(c client.Closure) bool { return !endOf(c).Before(period.Until) })].Until = period.Until
+			closures = withoutClosure(closures, period)
+		} else {
+			closures = withClosure(withPresentEnded(closures, period, now), period)
 		}
 		for len(closures) > maxClosures && endOf(closures[0]).Before(now) {
 			closures = closures[1:]

@@ -43,11 +43,11 @@ func TestClosuresAgreeWithAFlagForEachHour(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			for h := 5; !reopen && since <= 5 && 5 < until && h < hours && closed[h]; h++ { // the present closure takes the new end
+				closed[h] = false
+			}
 			for h := since; h < until; h++ {
 				closed[h] = !reopen
-			}
-			for h := until; !reopen && since <= 5 && 5 < until && h < hours && closed[h]; h++ { // the present closure takes the new end
-				closed[h] = false
 			}
 		}
 		for first := range hours {

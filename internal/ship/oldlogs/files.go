@@ -37,8 +37,8 @@ const (
 	openingLines = 1024
 )
 
-// rotationMarks are the numbers, dates and endings by which the names of one log's files differ.
-var rotationMarks = regexp.MustCompile(`[-._/][0-9]+|\.(gz|zst|bz2|xz)$`)
+// rotationMarks are the numbers, dates and endings by which the names of one log's files differ. A number after a dash is a site's, as in web-1.log.
+var rotationMarks = regexp.MustCompile(`[-._]?20[0-9]{2}[-._]?[01][0-9][-._T0-9]*[0-9]|[./][0-9]+\b|\.(gz|zst|bz2|xz)$`)
 
 // errEnough ends the reading of a file early.
 var errEnough = errors.New("enough has been read")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,10 @@ func readWhole(ctx context.Context, files []*file, rules accesslog.Rules, spill 
 		group.Go(func() error {
 			o := newOverlap(f, files) // it has an entry for every other file, so only a few exist at once
 			err := f.readWhole(ctx, rules, spill, o)
+			if err == nil && f.endsInPiece && f.stored.isGuess && f.last < f.written-int64(liveFor/time.Second) {
+				f.stored.isLive, f.endsInPiece, f.length, f.to, f.last, o = false, false, 0, unknownLength, 0, newOverlap(f, files)
+				err = f.readWhole(ctx, rules, spill, o)
+			}
 			overlaps[i] = o.check(files)
 			return err
 		})

@@ -16,7 +16,8 @@ import (
 const (
 	// A file is known again by its inode and so many of its first bytes.
 	knownBytes = 1024
-	// If the kernel does not say whether a file has a writer, one that has changed within liveFor is taken to.
+	// If the kernel does not say whether a file has a writer, one that has changed within liveFor is taken to,
+	// unless its lines are that much older than the change: it has then only been copied.
 	liveFor = time.Hour
 )
 
@@ -24,8 +25,8 @@ const (
 type storedFile struct {
 	info  os.FileInfo
 	start []byte
-	// isLive means that it may end inside a line.
-	isLive bool
+	// isLive means that it may end inside a line. isGuess means that only its age says so.
+	isLive, isGuess bool
 }
 
 func identify(path string) (s storedFile, _ error) {
@@ -39,7 +40,7 @@ func identify(path string) (s storedFile, _ error) {
 		return s, err
 	}
 	has, known := lease.HasWriter(file)
-	s.isLive = has || !known && time.Since(s.info.ModTime()) < liveFor
+	s.isLive, s.isGuess = has || !known && time.Since(s.info.ModTime()) < liveFor, !known
 	s.start, err = io.ReadAll(io.NewSectionReader(file, 0, knownBytes))
 	return s, err
 }

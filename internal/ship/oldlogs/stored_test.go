@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
@@ -37,6 +38,29 @@ func TestALogThatIsRotatedAfterTheSurveyIsNotTakenForTheSame(t *testing.T) {
 		err = merge(t.Context(), files, rules, func(*file, *line) error { return nil }, func(int64) {})
 		if err == nil || !strings.Contains(err.Error(), "was rotated") {
 			t.Errorf("%s: %v", name, err)
+		}
+		files[0].lag = 3600
+		if _, err := (&importer{Config: Config{Rules: rules}}).findLateLines(t.Context(), files, 1); err == nil {
+			t.Errorf("%s: the search for late lines passes over it", name)
+		}
+	}
+}
+
+func TestACopyOfAnOldLogKeepsALastLineWithNoNewline(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "access.log")
+	for age, want := range map[time.Duration]bool{time.Minute: true, 48 * time.Hour: false} {
+		line := fmt.Sprintf("192.0.2.1 - - [%s] \"GET /a HTTP/1.1\" 200 2", time.Now().Add(-age).Format("02/Jan/2006:15:04:05 -0700"))
+		if err := os.WriteFile(path, []byte(line+"\n"+line), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f, err := newFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.stored.isLive, f.stored.isGuess = true, true // as for another user's file
+		err = readWhole(t.Context(), []*file{f}, accesslog.Rules{Counters: []string{"requests"}}, new(spill))
+		if err != nil || f.endsInPiece != want || (f.length == f.size) == want {
+			t.Errorf("of lines from %v ago it takes %d of %d bytes: %v", age, f.length, f.size, err)
 		}
 	}
 }

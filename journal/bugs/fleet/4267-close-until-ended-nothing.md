@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAClosureThatHasBegunTakesANewEnd`. The twin in `TestClosuresAgreeWithAFlagForEachHour` has the same rule.
 
 **Cost.** Closing many shops until tomorrow also ends a longer closure of one of them. That shop is then asked, and missing.
+
+**A first fix** joined the closures first and then set the end, and so erased a planned holiday that the new closure reached. A model testing the fix found that. The present closure is now ended first.

@@ -11,3 +11,5 @@
 **Test.** `TestAnImportLeavesALineThatIsBeingWritten`.
 
 **Cost.** None.
+
+**A model testing the fix** found that another user's fresh copy of an old log lost its last line. A file whose lines are an hour older than its last change is now taken for finished (`TestACopyOfAnOldLogKeepsALastLineWithNoNewline`).

@@ -13,3 +13,5 @@
 **Test.** `TestAGapAtTheStartOfALogReachesBackToItsLines`.
 
 **Cost.** Damage at the start of a site's first file spoils all earlier windows.
+
+**A model testing the fix** found that `web-1.log` and `web-2.log` passed for one log. A number after a dash now stays, unless it is a date.
