@@ -76,6 +76,13 @@ func TestANumberWithoutAMarkIsTheTruthInEveryOutput(t *testing.T) {
 				f.Fatal(err)
 			}
 		},
+		"a batch lacks some keys": func(f troubled) {
+			request, _ := http.NewRequest("POST", f.Branches[1].URL+"/v1/updates", strings.NewReader(fmt.Sprintf("key\trequests\tmisses\n/a\t9\t%d\n", secondMisses-7)))
+			request.Header = http.Header{"Content-Type": {"text/tab-separated-values"}, "Treetop-Lacks-Keys": {"true"}}
+			if reply, err := http.DefaultClient.Do(request); err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusOK {
+				f.Fatal(reply, err)
+			}
+		},
 		"a shop is away": func(f troubled) {
 			f.send(1, secondMisses-7)
 			f.run("top", "--by", "requests", "--also", "misses") // which leaves a snapshot to bound it by

@@ -12,6 +12,6 @@
 
 **What stays plain.** A closed or removed branch, a stopped shipper, and outside reports a late start say which branches or times an answer is about. They are named beside it, and change no figure's kind. JSON, CSV and Prometheus keep their documented fields, so there the mark is in the status and the notes.
 
-**The test.** `TestANumberWithoutAMarkIsTheTruthInEveryOutput` gives five real fleets one trouble each, and reads one count from every output. `TestTheConsoleSaysWhatTheCommandLineSays` holds the twins together on random answers.
+**The test.** `TestANumberWithoutAMarkIsTheTruthInEveryOutput` gives five real fleets one trouble each and a sixth none, and reads one count from every output. `TestTheConsoleSaysWhatTheCommandLineSays` holds the twins together on random answers.
 
 **Cost.** The coordinator makes figures only for a scrape, so a question's path does no more work.
