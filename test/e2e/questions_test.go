@@ -22,6 +22,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -246,7 +247,7 @@ func TestEveryKindOfQuestionKeepsEveryRule(t *testing.T) {
 			}
 		},
 		"little memory": func(t *testing.T) {
-			f := newQuestioned(t, func(c *coordinator.Config) { c.Memory = 64 << 20 })
+			f := newQuestioned(t, func(c *coordinator.Config) { c.Memory = schedule.LeastMemory })
 			hold, release := f.holdingShop()
 			names := []string{"open", "shop"}
 			for i := range 300 {

@@ -33,7 +33,24 @@ A ranking still gets room for its answer afterwards, since its size depends on t
 | 429 at once, with room kept for the oldest claim | 36 answers in 30 s. The room stood idle while that asker slept through its `Retry-After`. |
 | **A short wait in line. Room is kept only for one that was first throughout, and got none** | 183 in 30 s |
 
+At first a request that was larger than the room waited for all of it. One small request with a long wait then kept it out, and the room that was kept for it kept out all others. The table of kinds and conditions found that, in one run of three. A request now counts for at most three quarters of the room.
+
 ## One deadline
 
 The request ends at its promised time, 70 s or its `wait` and 40 s, with 503 if the scheduler has not answered. Each asking is told the time spent. Giving every asking a `Due` would keep questions from sharing jobs, so that is set only once the time spent matters.
 Using that deadline for repeats after accepted losses failed `TestAcceptedLossesDoNotPutOffAQuestionsEnd`: with `wait=5s` they are held to 15 s, and not 45. They keep the shorter time.
+
+## What it costs
+
+`treetop lab bench --branches 400 --stand-ins 16 --counters 20000 --cores 4 load,for=40s,rush-at=10s,speed=3,analysts=20`, in turn with `b2086de3`. The first pair ran for 50 s. Each run answered every question, and none wrongly.
+
+| Load average of the machine | Build | p50 | p90 | Coordinator's time for an answer |
+| --- | --- | --- | --- | --- |
+| about 60 | new | 0.94 s | 1.47 s | 89 ms |
+| about 60 | old | 0.72 s | 1.31 s | 95 ms |
+| 168 | new | 1.87 s | 4.60 s | 101 ms |
+| 231 | old | 2.01 s | 3.49 s | 100 ms |
+| 325 | new | 2.18 s | 4.71 s | 99 ms |
+| 350 | old | 3.28 s | 6.40 s | 92 ms |
+
+Other work kept the machine so busy that the emulator did not keep time, so the waits show nothing either way. The processor time is the same. A forwarded burst was not timed.

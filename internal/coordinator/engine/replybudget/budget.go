@@ -111,7 +111,7 @@ type visit struct {
 	// It holds bytes, of which answers are for those. It began to wait, or became large, at since.
 	bytes, answers int
 	since          time.Time
-	// work is the part of answers that it got from ReserveWork.
+	// work is what it counts for in the room for work.
 	work int
 	// While it waits it keeps an outcome alive, which takes keeps bytes.
 	outcome *answer.Outcome

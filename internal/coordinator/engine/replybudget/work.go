@@ -49,21 +49,24 @@ func ReserveWork(ctx context.Context, bytes int) error {
 	b := v.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	// A request counts for at most three quarters of the room. Otherwise one that needs all of it would wait
+	// for every small one with a long wait, and the room that is kept for it would shut out all others meanwhile.
+	counted := min(bytes, max(b.limit/2*3/4, 2*smallBytes))
 	if v.work > 0 {
 		return nil // it is being asked again
-	} else if bytes > smallBytes && !b.awaitWorkRoom(ctx, v, bytes) {
+	} else if counted > smallBytes && !b.awaitWorkRoom(ctx, v, counted) {
 		return schedule.ErrBusy
 	}
 	v.add(bytes)
-	v.answers, v.work = v.answers+bytes, bytes
+	v.answers, v.work = v.answers+bytes, counted
 	if v.work > smallBytes {
-		b.workBytes, b.workByAsker[v.asker] = b.workBytes+bytes, b.workByAsker[v.asker]+bytes
+		b.workBytes, b.workByAsker[v.asker] = b.workBytes+counted, b.workByAsker[v.asker]+counted
 	}
 	return nil
 }
 
 // awaitWorkRoom reports whether a request has come to fit beside the first in line.
-// One alone may take any amount, and an asker that has others as much as it leaves free.
+// An asker that has others may take as much as it leaves free.
 func (b *Budget) awaitWorkRoom(ctx context.Context, v *visit, bytes int) bool {
 	key, now := claimKey{v.asker, bytes}, time.Now()
 	c := b.claims[key]

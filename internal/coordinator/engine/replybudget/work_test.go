@@ -81,7 +81,7 @@ func TestAnUnreadReplyGivesUpItsRoomForWork(t *testing.T) {
 		b.SetLimit(1 << 20)
 		go func() { unread <- work(t.Context(), b, "slow", 2<<20, 0, time.Hour) }()
 		time.Sleep(2 * slowReader)
-		if err := work(t.Context(), b, "other", 100<<10, 0, 0); err != nil || <-unread == nil {
+		if err := work(t.Context(), b, "other", 200<<10, 0, 0); err != nil || <-unread == nil {
 			t.Errorf("it got %v, and not the room of the unread reply", err)
 		}
 	})
@@ -113,5 +113,23 @@ func TestRoomIsNotKeptIdleForRequestsThatAreAway(t *testing.T) {
 		if slices.Min(served) < 20 {
 			t.Errorf("of 600 turns the askers got %v", served)
 		}
+	})
+}
+
+func TestAVeryLargeRequestAndSmallOnesWithLongWaitsLetEachOtherIn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := New()
+		b.SetLimit(16 << 20)
+		var asking sync.WaitGroup
+		for i, bytes := range []int{300 << 10, 20 << 20, 300 << 10} {
+			asking.Go(func() {
+				if err := work(t.Context(), b, fmt.Sprint(i), bytes, time.Hour, 0); err != nil {
+					t.Errorf("request %d got %v", i, err)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		asking.Wait()
 	})
 }
