@@ -41,6 +41,8 @@ type tally struct {
 	mayMove   atomic.Pointer[item.Selection]
 	movedFor  atomic.Int64
 	headBytes atomic.Int64
+	// wasScanned is as of the last unlock.
+	wasScanned atomic.Bool
 
 	mu       sync.Mutex // guards the rest
 	position uint64
@@ -93,6 +95,7 @@ func (t *tally) unlock() {
 		size += 4 * (cap(h.slots) + cap(h.risen))
 	}
 	t.headBytes.Store(int64(size))
+	t.wasScanned.Store(t.scanned())
 	t.mu.Unlock()
 }
 
