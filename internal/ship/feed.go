@@ -99,15 +99,31 @@ func (s *shipper) report(ctx context.Context) {
 }
 
 // reportRefusal has the branch await the log of a shipper that is ending for what only a person can
-// mend, as it does while one waits for a flag. It returns the shipper's error.
+// mend, as it does while one waits for a flag. Nothing else would tell a branch that is down,
+// so it keeps trying, unless the run is with Once. It returns the shipper's error.
 func reportRefusal(ctx context.Context, config Config, sender string, err error) error {
 	if !isFinal(err) && !isWait(err) || errors.As(err, new(stray)) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
-	defer cancel()
-	if config.Client.ReportWaitingFeed(ctx, config.Name, sender, firstLine(err)) != nil {
-		return err // the next start tries again
+	if known, ok := errors.AsType[misnamed](err); ok {
+		config.Name = known.name
+	}
+	config.Inbox.Close()
+	for isFirst := true; ; isFirst = false {
+		attempt, cancel := context.WithTimeout(ctx, client.FeedEvery)
+		failure := config.Client.ReportWaitingFeed(attempt, config.Name, sender, firstLine(err))
+		cancel()
+		if failure == nil {
+			break
+		} else if config.Once || client.Permanent(failure) || ctx.Err() != nil {
+			return err
+		} else if isFirst {
+			config.Logger.Error("cannot ship the log, and will stop once the branch has been told", "why", err, "error", failure)
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+		}
 	}
 	return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, config.Name)
 }

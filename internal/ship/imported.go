@@ -105,12 +105,19 @@ func (s *sender) leaveOutImported(st state) error {
 	return s.outbox.replace(st.Offered+1, s.gapBatch(b.Earliest, b.Latest, repeatsImport))
 }
 
+// countsLag is the seconds by which the counts of a busy log that is being shipped may be behind the clock.
+const countsLag = 10
+
 // bridgeImport reports, once, the time between the last imported line and the start of a log that does not go on from it.
+// It does the same after any other log's last counts, if --from-end has passed over later lines.
 // The gap of a takeover covers that time already.
 func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
 	imported := window.ImportedSpan(s.branch.Imported)
-	at, end := st.Position, imported[1]
+	at, end, reason := st.Position, imported[1], "no log was read from the end of the import to the shipper's start"
+	if end == 0 && at.PassedOver > st.CountedBefore && at.Began > st.CountedBefore+countsLag {
+		end, reason = st.CountedBefore, "--from-end has passed over lines that are newer than the branch's counts"
+	}
 	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
 	bridged := st.Bridged && (st.BridgedTo == 0 || at.Began <= st.BridgedTo)
 	if bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began < end {
@@ -119,7 +126,7 @@ func (s *sender) bridgeImport() error {
 	if s.LongestDelay != nil { // the import could not read what was still in a buffer
 		end = max(end-int64(math.Ceil(s.LongestDelay(s.Log).Seconds())), imported[0])
 	}
-	gap := s.gapBatch(max(end, st.BridgedTo), at.Began, "no log was read from the end of the import to the shipper's start")
+	gap := s.gapBatch(max(end, st.BridgedTo), at.Began, reason)
 	if err := s.outbox.commit(nil, storedBatch{gap, label{Earliest: noLines}}); err != nil {
 		return err
 	}

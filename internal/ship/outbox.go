@@ -166,7 +166,7 @@ func (o *outbox) keepToLog(config Config, isOld bool) error {
 	if st.Sender != senderOf(config.Log) {
 		return refusal{err}
 	} else if isOld || st.Others != nil || st.Offered > 1 || st.TookOver != 0 {
-		return err // the branch knows this log by the outbox's name
+		return refusal{misnamed{err, name}}
 	}
 	st.FormerNames = slices.DeleteFunc(append(st.FormerNames, name), func(former string) bool { return former == config.Name })
 	st.Producer = newProducer(config.Name)

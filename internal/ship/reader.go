@@ -301,6 +301,9 @@ func (r *reader) open() (err error) {
 	}
 	// The first lines may have to wait, and a later start must not skip them.
 	r.at.Began = time.Now().Unix()
+	for _, p := range r.follower.parts {
+		r.at.PassedOver = max(r.at.PassedOver, p.Last)
+	}
 	r.noteFollowed()
 	return r.commit()
 }
@@ -426,6 +429,9 @@ func (r *reader) cut(c chunk) bool {
 	r.at.Doubted = lines.unwatched.doubted
 	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
+		if r.at.Began == 0 && r.follower != nil && !r.follower.AfterImport {
+			r.at.Began = lines.present
+		}
 		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
 	}
 	for _, b := range lines.sealed {

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 	repeatGap    = "a request repeated an earlier one, and may not have been a retry: send an Idempotency-Key, or lines with their times and offsets"
 	sumsGap      = "the outbox has lost the sums by which it knows a retry"
 	clashGap     = "two lines have the same file, offset and second, so others may have passed for retries: give each sender a token of its own"
+	holeGap      = "a sender's offsets show that some of its log's lines never came: it has dropped them, or filters them"
 	forgottenGap = "lines came that may have been counted before, as from a sender that has lost its place"
 )
 
@@ -34,6 +36,8 @@ type receiving struct {
 	// turnedAway is when a request last had lines whose layout was unclear, and whyTurnedAway is the parser's advice.
 	turnedAway    time.Time
 	whyTurnedAway error
+	// offsetsChecked is the time of the last checkOffsets. No hole is given up before holesUntil.
+	offsetsChecked, holesUntil time.Time
 }
 
 // checkKind refuses an outbox that has had lines in the other way. It could not tell which of them it has.
@@ -64,7 +68,8 @@ func (r *reader) receive() (c chunk, err error) {
 		return c, errRulesUnknown
 	}
 	requests, more := r.Inbox.Take()
-	sorted, err := r.memory.Sort(requests, r.at.Received)
+	timeOfLine := r.lineTimer()
+	sorted, err := r.memory.Sort(requests, r.at.Received, timeOfLine)
 	if err != nil {
 		r.Inbox.Answer(false)
 		return c, r.outbox.unwritten(err)
@@ -98,13 +103,69 @@ func (r *reader) receive() (c chunk, err error) {
 			r.backlogUntil = time.Now().Add(sendersPause)
 		}
 	}
-	if time.Now().Before(r.backlogUntil) {
+	if awaitsLines := r.checkOffsets(sorted, timeOfLine); awaitsLines || time.Now().Before(r.backlogUntil) {
 		c.stalled = errSendersBehind
 	}
 	if !more && r.at.Held.isEmpty() && time.Since(r.turnedAway) < sendersPause {
 		return c, needsFlag{r.whyTurnedAway} // the lines that have counted since may be another sender's
 	}
 	return c, nil
+}
+
+// lineTimer reads the times of single lines, in any order.
+func (r *reader) lineTimer() receive.TimeOf {
+	parser, _ := accesslog.NewParser(r.Rules) // they have been checked
+	parser.Excerpts = true
+	return func(line []byte) time.Time {
+		parser.Layout = r.at.Layout
+		for record := range parser.Records(line) {
+			return record.Ended
+		}
+		return time.Time{}
+	}
+}
+
+// checkOffsets notes which lines of the senders' logs have come, and reports whether any before them are awaited.
+// Those become a gap once the senders have had time to retry, and have sent their backlogs.
+func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) (awaitsLines bool) {
+	var runs receive.Runs
+	if r.at.Runs != nil {
+		runs = *r.at.Runs
+	}
+	now := time.Now()
+	wasAway := now.Sub(r.offsetsChecked) > sendersPause/2 // so it has taken no retries
+	hasBacklog := len(sorted.New) > 0 && now.Before(r.backlogUntil)
+	if wasAway || hasBacklog || r.turnedAway.After(r.offsetsChecked) {
+		r.holesUntil = now.Add(sendersPause)
+	}
+	r.offsetsChecked = now
+	runs, lost := runs.With(sorted, timeOfLine, now)
+	if now.After(r.holesUntil) {
+		var old []receive.Hole
+		runs, old = runs.GiveUp(sendersPause, now)
+		lost = append(lost, old...)
+	}
+	if len(runs) > 0 {
+		r.at.Runs = &runs
+	}
+	if len(lost) > 0 {
+		r.addHoleGap(lost)
+	}
+	return runs.HasHole()
+}
+
+// addHoleGap makes one gap of some holes. A log's lines are only roughly in the order of their times.
+func (r *reader) addHoleGap(holes []receive.Hole) {
+	now := time.Now().Unix()
+	since, until := now, int64(0)
+	for _, h := range holes {
+		since, until = min(since, cmp.Or(h.After, r.at.Began)-disorder), max(until, cmp.Or(h.Before, now)+disorder)
+	}
+	batch := client.NewLogBatch(0, r.Rules.Counters...)
+	batch.AddGap(timeOf(since), timeOf(min(until, now)), holeGap)
+	r.pending = append(r.pending, storedBatch{batch, label{Earliest: noLines}})
+	r.gapsFound.Inc()
+	r.warn("lines may be missing, so the answers that they could change are incomplete", "why", holeGap, "since", timeOf(since))
 }
 
 // turnAway has the senders keep lines whose layout is unclear, and send them again. The outbox must not store their text.

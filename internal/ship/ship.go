@@ -82,6 +82,14 @@ type Config struct {
 // Its branch then awaits the log: see reportRefusal.
 type refusal struct{ error }
 
+func (r refusal) Unwrap() error { return r.error }
+
+// A misnamed is the refusal of a shipper whose branch knows its log by another name.
+type misnamed struct {
+	error
+	name string
+}
+
 // A stray stops a shipper that was sent to a branch with a shipper of its own. That branch must not await it.
 type stray struct{ error }
 
@@ -110,8 +118,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return reportRefusal(ctx, config, senderOf(config.Log), err)
 	}
-	defer s.close()
-	return reportRefusal(ctx, config, s.outbox.current().Sender, s.shipAll(ctx))
+	err = s.shipAll(ctx)
+	s.close() // the report may take long, and a corrected shipper needs the outbox
+	return reportRefusal(ctx, config, s.outbox.current().Sender, err)
 }
 
 func (s *shipper) shipAll(ctx context.Context) error {

@@ -63,6 +63,8 @@ type sending struct {
 	// this one began. None of their lines are in this one's batches. It is nil until the branch has
 	// been reached.
 	Others map[string]uint64 `json:"others"`
+	// CountedBefore is the Unix time of the branch's newest counts at that moment.
+	CountedBefore int64 `json:"counted_before,omitzero"`
 	// TookOver is the Unix time at which this producer began beside those, or 0. The next two are
 	// the dates of their lines.
 	TookOver      int64   `json:"took_over,omitzero"`
@@ -95,8 +97,12 @@ type position struct {
 	// Receives means that the lines come over HTTP, and Received locates their sums.
 	Receives bool             `json:"receives,omitzero"`
 	Received receive.Position `json:"received,omitzero"`
-	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
+	// Runs say which offsets of the senders' logs have come.
+	Runs *receive.Runs `json:"runs,omitzero"`
+	// Began is the Unix time from which the log has shown its requests. It is 0 for one that goes on from an import.
 	Began int64 `json:"began,omitzero"`
+	// PassedOver is the Unix time of the last line that --from-end has left out, or 0.
+	PassedOver int64 `json:"passed_over,omitzero"`
 	// Upgraded is the parser's, as a Unix time.
 	Upgraded int64 `json:"upgraded,omitzero"`
 	// Doubted is the Unix time up to which the spool's unwatched time has been marked.

@@ -122,7 +122,7 @@ func (s *sender) check(ctx context.Context) error {
 		return s.takeOver(ctx)
 	}
 	if st.Others == nil {
-		if err := s.outbox.update(func(next *sending) { next.Others = others }); err != nil {
+		if err := s.outbox.update(func(next *sending) { next.Others, next.CountedBefore = others, branch.CountedUntil }); err != nil {
 			return err
 		}
 	}

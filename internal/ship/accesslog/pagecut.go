@@ -17,7 +17,7 @@ const pageBytes = 4096
 var ErrCut = errors.New("the cache left a line unfinished, as when its disk is full")
 
 // PageCuts returns the places in some lines at which a page of their file ends inside a line's first
-// fields, and those fields begin again. The lines start at an offset in the file's text.
+// fields, and those fields begin again, or at which the file ends inside a line. The lines start at an offset in the file's text.
 func PageCuts(lines []byte, offset int64) (cuts []int) {
 	for at := pageBytes - int(offset%pageBytes); at < len(lines); at += pageBytes {
 		// The fields before the time are far shorter than a page.
@@ -34,6 +34,9 @@ func PageCuts(lines []byte, offset int64) (cuts []int) {
 		if usual := frontOf(neighbour); len(usual) > 0 && slices.Equal(frontOf(rest), usual) && beginsAs(piece, rest, usual) {
 			cuts = append(cuts, at)
 		}
+	}
+	if n := len(lines); n > 0 && (offset+int64(n))%pageBytes == 0 && lines[n-1] != '\n' && lines[n-1] != 0 {
+		cuts = append(cuts, n)
 	}
 	return cuts
 }

@@ -334,6 +334,9 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 			for ; len(cuts) > 0 && cuts[0] < end; cuts = cuts[1:] {
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrCut), unread.unreadable+1
 			}
+			if len(cuts) > 0 && cuts[0] == end {
+				r.kind, r.cause = accesslog.Unreadable, accesslog.ErrCut
+			}
 			hasLines = true
 			switch r.kind {
 			case accesslog.Unreadable:

@@ -20,7 +20,7 @@ var lenient = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.Al
 func decodeLines(body []byte, mediaType string, seed uint64) (records []Record, _ error) {
 	var sums summer
 	add := func(line []byte) {
-		records = append(records, Record{Line: line, Sum: sums.of(line, seed)})
+		records = append(records, sums.identify(line, seed))
 	}
 	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
 	trimmed := bytes.TrimSpace(body)

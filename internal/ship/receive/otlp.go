@@ -17,9 +17,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// identifying are the attributes that tell a record from all others of its resource.
-var identifying = []string{"log.file.record_offset", "log.record.uid"}
-
 // decodeOTLP makes a line of JSON of each record, as other collectors would send it. The time at
 // which it was observed is left out, so a record that was read twice gives the same line.
 // The resource is the collector's machine or service, so the parser is not given it.
@@ -46,25 +43,55 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 		return nil, errNotOTLP
 	}
 	var scratch []byte
+	var sums summer
 	for _, resource := range data.ResourceLogs {
 		ofResource := xxh3.HashSeed(appendObject(nil, resource.GetResource().GetAttributes()), seed)
 		for _, scope := range resource.ScopeLogs {
 			for _, record := range scope.LogRecords {
 				scratch = appendRecord(scratch[:0], record)
-				r := Record{Line: bytes.Clone(scratch)}
-				if slices.ContainsFunc(record.Attributes, func(a *common.KeyValue) bool { return slices.Contains(identifying, a.Key) }) {
-					var hasTime bool
-					scratch = appendObject(scratch[:0], record.Attributes)
-					r.Sum, hasTime = sumAt(scratch, []byte(record.GetBody().GetStringValue()), ofResource)
-					if !hasTime {
-						r.Sum = xxh3.Hash128Seed(r.Line, ofResource)
-					}
-				}
+				r := sums.identifyOTLP(record, ofResource)
+				r.Line = bytes.Clone(scratch)
 				records = append(records, r)
 			}
 		}
 	}
 	return records, nil
+}
+
+// identifyOTLP is like identify, but returns no Line. The offset may be an attribute, or a field of a body that is a map.
+func (s *summer) identifyOTLP(record *logs.LogRecord, seed uint64) (r Record) {
+	hasID, log, offset := false, seed, int64(-1)
+	for _, a := range record.Attributes {
+		switch fieldRoles[a.Key] {
+		case namesLog:
+			log += xxh3.HashStringSeed(a.Value.GetStringValue(), seed)
+		case isID:
+			hasID = true
+		case isOffset:
+			hasID, s.text = true, appendValue(s.text[:0], a.Value)
+			if n, isNumber := parseOffset(s.text); isNumber {
+				offset = n
+			}
+		}
+	}
+	if !hasID {
+		if fields := record.GetBody().GetKvlistValue(); fields != nil {
+			r = s.identify(appendObject(nil, fields.Values), xxh3.HashSeed(appendObject(nil, record.Attributes), seed))
+			r.Unstamped = cmp.Or(r.Unstamped, r.Sum) // the record's own time may be the line's
+		}
+		return r
+	}
+	s.place, s.text = appendObject(s.place[:0], record.Attributes), append(s.text[:0], record.GetBody().GetStringValue()...)
+	r.Extent = extentOf(log, offset, s.text)
+	var hasTime bool
+	r.Sum, hasTime = sumAt(s.place, s.text, seed)
+	if !hasTime {
+		r.Sum = xxh3.Hash128Seed(appendRecord(s.text[:0], record), seed)
+		if record.TimeUnixNano != 0 {
+			r.Unstamped = xxh3.Hash128Seed(appendValue(s.place, record.Body), seed)
+		}
+	}
+	return r
 }
 
 // deepest bounds how far messages may nest.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -28,6 +29,8 @@ type Position struct {
 	Requests uint64 `json:"requests,omitzero"`
 	Records  uint64 `json:"records,omitzero"`
 	Samples  uint64 `json:"samples,omitzero"`
+	// Checks has the checksum of the remembered sums of each of the three. An earlier release left zeros.
+	Checks [3]uint64 `json:"checks,omitzero"`
 }
 
 // A WriteAt writes to a file, which it may create, and syncs it.
@@ -41,15 +44,17 @@ type ring struct {
 	places      []xxh3.Uint128 // as in the file
 	has         map[xxh3.Uint128]bool
 	halves      map[uint64]int32 // how many of those have each high half
+	// check adds up the hashes of the remembered sums.
+	check uint64
 }
 
-// load takes the last sums of so many, and reports whether the file had them all.
-func (r *ring) load(count uint64) (isWhole bool, _ error) {
+// load takes the last sums of so many, and reports whether the file had them all, undamaged.
+func (r *ring) load(count, check uint64) (isWhole bool, _ error) {
 	data, err := os.ReadFile(r.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	r.places, r.has, isWhole = make([]xxh3.Uint128, r.kept+r.spare), map[xxh3.Uint128]bool{}, true
+	r.places, r.has = make([]xxh3.Uint128, r.kept+r.spare), map[xxh3.Uint128]bool{}
 	r.halves = map[uint64]int32{}
 	for n := count - min(count, r.kept); n < count; n++ {
 		place := r.placeOf(n)
@@ -58,18 +63,23 @@ func (r *ring) load(count uint64) (isWhole bool, _ error) {
 		}
 		r.add(r.places[place])
 	}
-	isWhole = !r.has[xxh3.Uint128{}]
-	r.remove(xxh3.Uint128{})
-	return isWhole, nil
+	return !r.has[xxh3.Uint128{}] && (check == 0 || check == r.check), nil
 }
 
 func (r *ring) add(sum xxh3.Uint128) {
 	r.has[sum] = true
 	r.halves[sum.Hi]++
+	r.check += hashOf(sum)
+}
+
+func hashOf(sum xxh3.Uint128) uint64 {
+	text := sum.Bytes()
+	return xxh3.Hash(text[:])
 }
 
 func (r *ring) remove(sum xxh3.Uint128) {
 	delete(r.has, sum)
+	r.check -= hashOf(sum)
 	r.halves[sum.Hi]--
 	if r.halves[sum.Hi] <= 0 {
 		delete(r.halves, sum.Hi)
@@ -128,16 +138,16 @@ type Memory struct {
 	write                      WriteAt
 }
 
-// OpenMemory reads the sums in a folder up to a position, and reports whether none was lost.
+// OpenMemory reads the sums in a folder up to a position, and reports whether none was lost. Otherwise the Memory must not be used.
 func OpenMemory(dir string, at Position, write WriteAt) (_ *Memory, isWhole bool, _ error) {
 	m := &Memory{
 		requests: ring{path: filepath.Join(dir, "requests.sums"), kept: keptRequests, spare: mostAtOnce},
 		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords},
 		samples:  ring{path: filepath.Join(dir, "samples.sums"), kept: keptSamples, spare: 4 * MostRecords / sampleEvery}, write: write,
 	}
-	hasRequests, err1 := m.requests.load(at.Requests)
-	hasRecords, err2 := m.records.load(at.Records)
-	hasSamples, err3 := m.samples.load(at.Samples)
+	hasRequests, err1 := m.requests.load(at.Requests, at.Checks[0])
+	hasRecords, err2 := m.records.load(at.Records, at.Checks[1])
+	hasSamples, err3 := m.samples.load(at.Samples, at.Checks[2])
 	return m, hasRequests && hasRecords && hasSamples, errors.Join(err1, err2, err3)
 }
 
@@ -153,14 +163,32 @@ type Sorted struct {
 	HasForgotten bool
 
 	ofRequests, ofRecords, ofSamples []xxh3.Uint128
+	pieces                           pieces
+}
+
+// A TimeOf returns the time at which a line counts, or the zero time.
+type TimeOf func(line []byte) time.Time
+
+// sumOf returns the sum by which a record is remembered. A time that the parser does not take for the
+// line's is the collector's, and is left out. An earlier release remembered the record by its Sum.
+func (m *Memory) sumOf(r Record, timeOf TimeOf) xxh3.Uint128 {
+	if r.Unstamped == (xxh3.Uint128{}) || m.records.has[r.Sum] {
+		return r.Sum
+	}
+	at, rest := timeOf(r.Line), r.Unstamped.Bytes()
+	if at.IsZero() {
+		return r.Sum
+	}
+	return xxh3.Hash128Seed(rest[:], uint64(at.UnixNano()))
 }
 
 // Sort parts the new lines of what Inbox.Take has returned from the others, and writes their sums after a
 // position. Call Keep or Forget next. After an error nothing has changed.
-func (m *Memory) Sort(requests []*Request, at Position) (s Sorted, _ error) {
+func (m *Memory) Sort(requests []*Request, at Position, timeOf TimeOf) (s Sorted, _ error) {
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &s.ofRequests)
 		for _, r := range request.Records {
+			r.Sum = m.sumOf(r, timeOf)
 			hasSum, lines := r.Sum != xxh3.Uint128{}, &s.New
 			if !isNew || hasSum && !m.records.isNew(r.Sum, &s.ofRecords) {
 				s.Repeats++
@@ -178,6 +206,9 @@ func (m *Memory) Sort(requests []*Request, at Position) (s Sorted, _ error) {
 			if lines == &s.New && hasSum && m.records.halves[r.Sum.Hi] > 1 {
 				s.Clashing = append(append(s.Clashing, r.Line...), '\n')
 			}
+			if lines == &s.New {
+				s.pieces.add(r)
+			}
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
@@ -193,6 +224,7 @@ func (m *Memory) Sort(requests []*Request, at Position) (s Sorted, _ error) {
 func (m *Memory) Keep(s Sorted, at *Position) {
 	at.Requests, at.Records = m.requests.advance(at.Requests, s.ofRequests), m.records.advance(at.Records, s.ofRecords)
 	at.Samples = m.samples.advance(at.Samples, s.ofSamples)
+	at.Checks = [3]uint64{m.requests.check, m.records.check, m.samples.check}
 }
 
 // Forget is for sorted requests that are turned away, so that their retries are new.
