@@ -1,7 +1,7 @@
 # The OpenTelemetry Collector (contrib), for `treetop ship --data DIR --receive --listen 127.0.0.1:4318`.
 # Each record has its file and offset, so a line counts once however often it is sent.
 # Start it with --feature-gates=stanza.synchronousLogEmitter, which its package takes in OTELCOL_OPTIONS.
-# Otherwise a kill loses the lines that it has just read.
+# Otherwise a kill loses the lines that it has just read, and they are a gap.
 extensions:
   file_storage:
     directory: /var/lib/otelcol-contrib/treetop

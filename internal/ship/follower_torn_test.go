@@ -186,3 +186,21 @@ func TestTwoLinesThatAreCutInsideTheirRequestsAreAGap(t *testing.T) {
 	w.write(w.lines("/a", 1) + w.lines("/b", 1)[:50] + w.lines("/c", 1)[:52] + w.lines("/a", 1))
 	w.expectGap("torn")
 }
+
+func TestAFileThatEndsInsideALineAtAPagesEndIsAGap(t *testing.T) {
+	for _, isOnce := range []bool{false, true} {
+		w := newWorld(t)
+		whole, piece := w.lines("/a", 3), strings.TrimSuffix(w.lines("/cut", 1), " cache=HIT\n")
+		w.write(strings.Replace(whole, "curl", "curl"+strings.Repeat("x", 4096-len(whole+piece)), 1) + piece)
+		delete(w.want, "/cut")
+		lost := w.clock.Add(time.Hour)
+		w.clock = lost.Add(time.Hour)
+		w.rotate(".1")
+		w.serve("/b", 3)
+		if isOnce {
+			w.must(w.once())
+		}
+		w.expectGapOver("unfinished", lost)
+		w.expectCounted()
+	}
+}

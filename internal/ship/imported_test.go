@@ -132,3 +132,32 @@ func TestAFirstRunThatOutlastsTheImportClaimsNoSkip(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTimeBetweenAnImportAndALogThatLacksItsFileIsAGap(t *testing.T) {
+	w := newWorld(t)
+	end := w.clock.Unix() - 3600
+	w.fleet.Imported = []client.ImportedFile{{Ended: window.Period{end - 100, end}}}
+	w.serve("/a", 5)
+	w.expectGap("end of the import")
+	w.expectCounted()
+	if gaps := w.gaps(); len(gaps) != 1 || gaps[0].Since != end || gaps[0].Until != end+3601 {
+		t.Errorf("the gaps are %v, want one of the hour from %d", gaps, end)
+	}
+}
+
+func TestLinesThatFromEndPassesOverAreAGapIfTheyFollowTheBranchsCounts(t *testing.T) {
+	for _, later := range []int{0, 5} {
+		w := newWorld(t)
+		w.serve("/counted-from-a-spool", 5)
+		w.fleet.CountedUntil, w.config.FromEnd = w.clock.Unix(), true
+		w.serve("/passed-over", later)
+		clear(w.want)
+		w.must(w.poll())
+		w.serve("/a", 1)
+		if later == 0 {
+			w.expectExact()
+		} else {
+			w.expectGapOver("--from-end", time.Unix(w.fleet.CountedUntil+1, 0))
+		}
+	}
+}

@@ -129,6 +129,13 @@ func TestRequestsThatComeAgain(t *testing.T) {
 		"with no sums": func(w *world) {
 			repeatAfter(w, func() { w.must(os.Remove(filepath.Join(w.config.Dir, "requests.sums"))) })
 		},
+		"with a flipped bit in their sums": func(w *world) {
+			repeatAfter(w, func() {
+				path := filepath.Join(w.config.Dir, "records.sums")
+				sums, err := os.ReadFile(path)
+				w.must(errors.Join(err, writeAt(path, []byte{sums[19] ^ 1}, 19)))
+			})
+		},
 		"after many others": func(w *world) {
 			old := w.lines("/a", 5000)
 			w.post(requestOf(old, 0))
@@ -193,6 +200,51 @@ func TestTheGapOfARefusedRequestCoversAnySendersBacklog(t *testing.T) {
 		w.post(&receive.Request{Refusal: errors.New("it is too large")})
 		w.expectGapOver("it is too large", cutOff)
 	})
+}
+
+func TestARequestThatNeverComesIsAGap(t *testing.T) {
+	for _, comesLate := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w, offset := receivingWorld(t), int64(0)
+			next := func(key string) *receive.Request {
+				w.clock = time.Now()
+				r := requestOf(w.lines(key, 3), int(offset))
+				for i, record := range r.Records {
+					r.Records[i].Extent = receive.Extent{Log: 1, Offset: offset, Length: int32(len(record.Line))}
+					offset += int64(len(record.Line)) + 1
+				}
+				return r
+			}
+			idle := func(d time.Duration) {
+				for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(sendersPause / 4) {
+					w.must(w.read())
+				}
+			}
+			w.post(next("/a"))
+			time.Sleep(time.Hour)
+			dropped, droppedAt := next("/dropped"), time.Now()
+			time.Sleep(time.Hour)
+			w.post(next("/b"))
+			if w.ship.reader.reachedEnd.Load() != nil {
+				t.Error("it has caught up, though lines are awaited")
+			}
+			w.restartReceiver()
+			time.Sleep(time.Hour)
+			idle(sendersPause / 2)
+			if comesLate {
+				w.post(dropped)
+			}
+			idle(2 * sendersPause)
+			if comesLate {
+				w.expectExact()
+			} else {
+				w.expectGapOver("never came", droppedAt)
+			}
+			if len(w.gaps()) > 1 || w.ship.reader.reachedEnd.Load() == nil {
+				t.Errorf("it has the gaps %v, and has caught up at %v", w.gaps(), w.ship.reader.reachedEnd.Load())
+			}
+		})
+	}
 }
 
 // expectGapOver demands a gap with some reason that covers a time.
