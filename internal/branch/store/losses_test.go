@@ -133,6 +133,22 @@ func TestARestoreBesideItsNoteSpoilsOnlyWhatItLost(t *testing.T) {
 	}
 }
 
+func TestABackupFromBeforeTheFirstBatchNeedsOnlyTheReplay(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	var note manifest.Note
+	save := func(n manifest.Note) error { note = n; return nil }
+	wantError(t, s.KeepNote(Finding{}, save), nil)
+	backup := backupOf(t, s)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	opts := testOptions(vfs.NewMem(), c)
+	must(RestoreUnconfirmed(opts.FS, opts.Dir, bytes.NewReader(backup)))
+	s = mustOpen(t, opts)
+	wantError(t, s.KeepNote(Finding{Note: note, Original: true}, save), nil)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	wantBehind(t, s, false)
+}
+
 func TestAnAcceptanceCoversTheBacklogOfALogThatWasNeverHeard(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
