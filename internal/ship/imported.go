@@ -115,6 +115,9 @@ func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
 	imported := window.ImportedSpan(s.branch.Imported)
 	at, end, reason := st.Position, imported[1], "no log was read from the end of the import to the shipper's start"
+	if at.FirstLine > end+disorder { // a first line that is closer is what a rotation leaves
+		at.Began = at.FirstLine
+	}
 	if end == 0 && at.PassedOver > st.CountedBefore && at.Began > st.CountedBefore+countsLag {
 		end, reason = st.CountedBefore, "--from-end has passed over lines that are newer than the branch's counts"
 	}

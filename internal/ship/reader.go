@@ -430,7 +430,7 @@ func (r *reader) cut(c chunk) bool {
 	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
 		if r.at.Began == 0 && r.follower != nil && !r.follower.AfterImport {
-			r.at.Began = lines.present
+			r.at.FirstLine = min(lines.present, lines.sealed[0].Earliest)
 		}
 		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
 	}

@@ -99,8 +99,10 @@ type position struct {
 	Received receive.Position `json:"received,omitzero"`
 	// Runs say which offsets of the senders' logs have come.
 	Runs *receive.Runs `json:"runs,omitzero"`
-	// Began is the Unix time from which the log has shown its requests. It is 0 for one that goes on from an import.
+	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
+	// FirstLine is the Unix time at which any other followed log starts, unless that is in an imported file.
+	FirstLine int64 `json:"first_line,omitzero"`
 	// PassedOver is the Unix time of the last line that --from-end has left out, or 0.
 	PassedOver int64 `json:"passed_over,omitzero"`
 	// Upgraded is the parser's, as a Unix time.

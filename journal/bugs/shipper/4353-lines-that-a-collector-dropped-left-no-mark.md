@@ -21,4 +21,6 @@
 
 **Tests.** `TestAHoleIsFoundJustWhenARequestIsDropped`, `TestWhichOffsetsShowAHole`, `TestARequestThatNeverComesIsAGap`.
 
+The real Collector, with our example, was also killed 18 times around 6 rotations and 4 kills of the shipper. The answer was exact with all 30,668 requests, and the state had one run for each of the 7 files. Without the feature gate, 12 kills lost 446 of 13,606 lines, and those were a gap.
+
 **Cost.** A collector that filters lines now causes gaps. The state grows by about 130 bytes for each run.

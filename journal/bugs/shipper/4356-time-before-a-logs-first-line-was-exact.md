@@ -6,8 +6,8 @@
 
 **Cause.** Only the time from an import to a spool or to `--from-end` was marked.
 
-**Fix.** A followed log that has no imported file begins at its first line, and the time from the import to that is a gap. So is the time from the branch's newest counts, if `--from-end` has passed over later lines and those counts are over 10 s old.
+**Fix.** A followed log that has no imported file begins at its first line, and the time from the import to that is a gap if it is over a minute. Without that minute, an existing test showed a gap after archives that end just before the live file. So is the time from the branch's newest counts, if `--from-end` has passed over later lines and those counts are over 10 s old.
 
 **Tests.** `TestTheTimeBetweenAnImportAndALogThatLacksItsFileIsAGap`, `TestLinesThatFromEndPassesOverAreAGapIfTheyFollowTheBranchsCounts`.
 
-**Cost.** Importing archives that are not beside the log leaves a gap up to the log's first line. So does a busy second log with `--from-end` beside an idle first one.
+**Cost.** Importing archives that are not beside the log leaves a gap if the shop was idle for a minute at that rotation. So does a busy second log with `--from-end` beside an idle first one.
