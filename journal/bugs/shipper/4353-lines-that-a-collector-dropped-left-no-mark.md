@@ -23,4 +23,4 @@
 
 The real Collector, with our example, was also killed 18 times around 6 rotations and 4 kills of the shipper. The answer was exact with all 30,668 requests, and the state had one run for each of the 7 files. Without the feature gate, 12 kills lost 446 of 13,606 lines, and those were a gap.
 
-**Cost.** A collector that filters lines now causes gaps. The state grows by about 130 bytes for each run.
+**Cost.** A collector that filters lines now causes gaps. Decoding a JSON record took 4.9 to 5.3 µs in requests of 10, against 4.1 to 4.5, and 3.8 to 5.0 µs in requests of 50,000, against 3.5 to 3.8 (three runs each, on a loaded machine). The state grows by about 130 bytes for each run.
