@@ -84,11 +84,17 @@ func (svc *Service) serve(ctx context.Context, q *Request, may func(httpapi.Righ
 		return nil, engine.ErrStopping
 	case inTime.Err() != nil:
 		return nil, errOutOfTime
-	case q.admitted && errors.Is(err, schedule.ErrBusy):
-		return nil, errTooLateToRefuse
 	default:
-		return nil, err
+		return nil, q.inItsTime(err)
 	}
+}
+
+// inItsTime returns the error that the asker gets. A 429 comes at once or not at all.
+func (c *course) inItsTime(err error) error {
+	if c.admitted && errors.Is(err, schedule.ErrBusy) {
+		return errTooLateToRefuse
+	}
+	return err
 }
 
 // checkRead refuses a request that the fleet's settings or labels no longer allow.
@@ -148,9 +154,10 @@ func (svc *Service) tryRoute(ctx context.Context, q *Request, route mirror.Route
 // answerHere has this coordinator's engine answer a request.
 func (svc *Service) answerHere(ctx context.Context, q *Request) (*Reply, error) {
 	how := kindOf(q.Kind)
+	so := q.course
 	q, err := svc.admit(ctx, q, how)
 	if err != nil {
-		svc.Engine.CountFailure(err)
+		svc.Engine.CountFailure(so.inItsTime(err))
 		return nil, err
 	}
 	if q.Parts != nil {
