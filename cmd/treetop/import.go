@@ -122,6 +122,10 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 	if len(done.Left) > 0 {
 		cmd.PrintErrf("The lines that have come since the import are left to the shipper, in %s.\n", strings.Join(done.Left, ", "))
 	}
+	if done.Misplaced > 0 {
+		err = errors.Join(err, fmt.Errorf("%d of them came after newer lines had been imported: they count in the totals, "+
+			"but their windows and the one in which that import ended are incomplete", done.Misplaced))
+	}
 	if done.Unreadable > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more could not be counted, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
 	} else if done.Cause != nil {

@@ -51,7 +51,7 @@ func TestAnImportPutsLinesInTheirOwnDaysWhateverTheirOrder(t *testing.T) {
 	}
 }
 
-func TestALineThatComesAfterAnotherLogsNewerOnesCostsOnlyItsOwnDay(t *testing.T) {
+func TestAnImportSaysThatALineCameAfterAnotherLogsNewerOnes(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
 	c, b := r.coordinator(0), r.branch("b1")
@@ -59,11 +59,11 @@ func TestALineThatComesAfterAnotherLogsNewerOnesCostsOnlyItsOwnDay(t *testing.T)
 	files := map[string][]byte{"a.log": oldLog("/a", daysAgo(9), daysAgo(8)), "b.log": oldLog("/b", daysAgo(5), daysAgo(4))}
 	must(b.importLogs(files))(t)
 	files["a.log"] = oldLog("/a", daysAgo(9), daysAgo(8).Add(time.Minute))
-	if done := must(b.importLogs(files))(t); done.Unreadable != 1 {
+	if done := must(b.importLogs(files))(t); done.Misplaced != 1 {
 		t.Errorf("the import ended with %+v", done)
 	}
 	c.want(between(daysAgo(8), daysAgo(7)), "incomplete b1:behind")
-	c.want(between(daysAgo(5), daysAgo(4)), "exact /b=1440")
+	c.want("", "exact /a=1441 /b=1440")
 }
 
 func TestOtherProducersWaitForAnUnfinishedImport(t *testing.T) {

@@ -38,7 +38,7 @@ func (g *group) cut(slots uint32, late int64) {
 	}
 	b := manifest.Baseline{
 		Seq: l.Seq, After: l.LastArrival(), AfterLate: l.Late, AfterFixed: l.Fixed, Through: l.Stamp(g.now), ThroughLate: late,
-		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters,
+		Step: int32(g.stepSeconds()), Slots: slots, Counters: g.loggedCounters,
 	}
 	// One at a midnight UTC gets a Day too, which tells it from those of earlier formats. Its sums are filled in when it applies.
 	// So does one that is cut before the boot's time is known, since it may turn out to stand for any midnight.

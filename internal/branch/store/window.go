@@ -94,7 +94,7 @@ func (p *Snapshot) refuseEdge(t int64) error {
 	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.Unix) }
 	recentStep := t%hour != 0 && t%step == 0 && within(window.StepHours)
 	switch before, found := l.BaselineAt(l.LastBefore(t, true)); {
-	case p.confirmed && recentStep && found && before.Step != step:
+	case p.confirmed && recentStep && found && int64(before.Step) != step:
 		return fmt.Errorf("%w: it has no baseline at %s, when it ran an older release or had another hour", ErrWindowNotKept, formatEdge(t))
 	// A baseline would be kept for so recent a time, had the branch known where to make it.
 	case !p.confirmed || recentStep || t%hour == 0 && within(manifest.HourlyBaselines):

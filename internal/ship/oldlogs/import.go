@@ -55,6 +55,8 @@ type Progress struct {
 	Sent int
 	// Left names the files that have lines which are left to a shipper.
 	Left []string
+	// Misplaced lines have counted after newer ones of an earlier run, and so in another window than their own.
+	Misplaced int64
 	// Unreadable lines have become gaps. Cause says where the first was, and what was wrong with it.
 	Unreadable int64
 	Cause      error

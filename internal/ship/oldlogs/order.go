@@ -26,14 +26,16 @@ type lateLine struct {
 	file *file
 }
 
-// isLate reports whether a window can start between a line and an earlier line of its file, or whether the line is from
-// before the time firstDay. As in a shipper's batch, a line that is under a minute out of order counts with its neighbours.
-func (im *importer) isLate(l *line, firstDay int64) bool {
-	return l.cause == nil && (l.at <= firstDay-window.Grace || l.at <= l.behind-window.Grace && im.grid.Floor(time.Unix(l.behind, 0)) > l.at)
+// isLate reports whether a window can start between a line and an earlier line of its file.
+// As in a shipper's batch, a line that is under a minute out of order counts with its neighbours.
+func (im *importer) isLate(l *line) bool { return im.isBehind(l, l.behind) }
+
+func (im *importer) isBehind(l *line, at int64) bool {
+	return l.cause == nil && l.at <= at-window.Grace && im.grid.Floor(time.Unix(at, 0)) > l.at
 }
 
 // findLateLines returns those of a run's files, oldest first.
-func (im *importer) findLateLines(ctx context.Context, files []*file, firstDay int64) (late []lateLine, _ error) {
+func (im *importer) findLateLines(ctx context.Context, files []*file) (late []lateLine, _ error) {
 	for _, f := range files {
 		if f.lag < window.Grace && f.from == 0 {
 			continue
@@ -44,7 +46,7 @@ func (im *importer) findLateLines(ctx context.Context, files []*file, firstDay i
 				unread = p.err
 			}
 			for _, l := range p.lines {
-				if !im.isLate(&l, firstDay) {
+				if !im.isLate(&l) {
 					continue
 				} else if len(late) < mostLateLines {
 					late = append(late, lateLine{l, f})
@@ -65,22 +67,26 @@ func (im *importer) findLateLines(ctx context.Context, files []*file, firstDay i
 // inOrder returns what adds each line of a run's files, after the late lines that are no newer.
 // The branch had counts up to the time countedUntil before the run.
 func (im *importer) inOrder(ctx context.Context, files []*file, countedUntil int64) (func(*file, *line) error, error) {
-	// A line from before this midnight would spoil the day and month that it landed in. As a gap it spoils only its own.
+	// A late line from before this midnight would spoil the day and month that it landed in. As a gap it spoils only its own.
 	// One from later that day counts, since only the windows of some hours suffer, and those are not kept for long.
 	firstDay := im.grid.DayStart(countedUntil)
-	late, err := im.findLateLines(ctx, files, firstDay)
+	late, err := im.findLateLines(ctx, files)
 	return func(f *file, l *line) error {
 		for ; len(late) > 0 && late[0].at <= l.at; late = late[1:] {
 			first := late[0].line
 			if first.at < firstDay {
 				first = line{cause: errTooLate, unreadable: 1, since: first.at, until: first.at}
+			} else if im.made >= im.had && im.isBehind(&first, countedUntil) {
+				im.progress.Misplaced++
 			}
 			if err := im.add(ctx, late[0].file, &first, countOnly); err != nil {
 				return err
 			}
 		}
-		if im.isLate(l, firstDay) {
+		if im.isLate(l) {
 			return im.add(ctx, f, l, passOnly)
+		} else if im.made >= im.had && im.isBehind(l, countedUntil) {
+			im.progress.Misplaced++
 		}
 		return im.add(ctx, f, l, countAndPass)
 	}, err

@@ -40,7 +40,7 @@ func TestALogThatIsRotatedAfterTheSurveyIsNotTakenForTheSame(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		files[0].lag = 3600
-		if _, err := (&importer{Config: Config{Rules: rules}}).findLateLines(t.Context(), files, 1); err == nil {
+		if _, err := (&importer{Config: Config{Rules: rules}}).findLateLines(t.Context(), files); err == nil {
 			t.Errorf("%s: the search for late lines passes over it", name)
 		}
 	}

@@ -12,4 +12,4 @@
 
 **Cost.** A file that is a minute or more out of order is unpacked once more. With over 500,000 such lines the import asks for a sorted file, before it counts any.
 
-**A model testing the fix** found two holes. The search for late lines passed over a file that had been rotated, and the next run took those lines for sent: it now fails. And a line that a later run added could be older than another file's: it is now a gap too, if it is of an earlier day. Making gaps of the same day's failed `TestAResumedImportTakesLateLines`: a buffered log would then cost the totals their exactness. Those lines count, and leave their hours incomplete.
+**A model testing the fix** found two holes. The search for late lines passed over a file that had been rotated, and the next run took those lines for sent: it now fails. And a line that a later run adds can be older than another file's, which spoiled two windows with no word. Making a gap of it failed `TestAResumedImportTakesLateLines`, since the totals then lack it. So it still counts, and the command names the cost and exits with 1.

@@ -24,11 +24,11 @@ type Baseline struct {
 	// Those two batches were placed so many seconds before they arrived (placing.go), and windows go by that. Blank batches are passed over.
 	AfterLate   int64 `json:"after_late,omitempty"`
 	ThroughLate int64 `json:"through_late,omitempty"`
-	// These say whether those places are Fixed.
+	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
+	Step int32 `json:"step,omitempty"`
+	// These say whether those two places are Fixed.
 	AfterFixed   bool `json:"after_fixed,omitempty"`
 	ThroughFixed bool `json:"through_fixed,omitempty"`
-	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
-	Step int64 `json:"step,omitempty"`
 	// Blank is how many blank batches came after batch Seq, before the next was placed.
 	Blank uint32 `json:"blank,omitempty"`
 	// The file has so many slots and counters.
