@@ -316,3 +316,8 @@
 | [4162](4162-a-killed-cache-left-no-mark.md) | A killed nginx or Squid left no mark |
 | [4350](4350-the-collectors-examples-lost-lines.md) | The examples for collectors lost lines |
 | [4351](4351-a-refused-backlogs-gap-was-misplaced.md) | The gap of a refused request was in the wrong place |
+| [4353](4353-lines-that-a-collector-dropped-left-no-mark.md) | Lines that a collector dropped left no mark |
+| [4354](4354-some-repeated-records-counted-twice.md) | Some repeated records counted twice |
+| [4355](4355-a-refusal-did-not-reach-the-branch.md) | A refused shipper left no mark |
+| [4356](4356-time-before-a-logs-first-line-was-exact.md) | The time before a log's first line was exact and empty |
+| [4357](4357-a-cut-at-a-files-end-was-unseen.md) | A line that a full disk cut at a file's end counted |
