@@ -16,7 +16,7 @@ func (p *Parser) Describe() string {
 	again := p.reread(p.lastClear)
 	switch line := again.line; line.form {
 	case combinedForm:
-		return "recognised: " + again.combined.asFormat(&again.labelled)
+		return "recognised: " + again.asFormat()
 	case declaredForm:
 		return line.format.source + ": " + line.format.text
 	case squidForm:
@@ -65,6 +65,9 @@ var roleWords = map[role]string{
 func (p *Parser) advice() error {
 	d, line := p.line.doubt, &p.line
 	what, word := roleWords[d.role], fieldWord(d.role)
+	if d.detail > 0 {
+		what, word = detailWords[d.detail-1], detailWords[d.detail-1]
+	}
 	switch {
 	case line.form == otherForm:
 		return fmt.Errorf("%w: its lines fit no known format. Declare it with --log-format, as nginx's log_format would, or with --pattern", ErrUnclear)
@@ -74,7 +77,7 @@ func (p *Parser) advice() error {
 			p.formats = nil
 			p.parse(p.fitting.line)
 			if line.form == combinedForm {
-				format = p.combined.asFormat(&p.labelled)
+				format = p.asFormat()
 			}
 		}
 		return fmt.Errorf("%w: the format from %s leaves the %s in doubt. Quote each header in it, or give --log-format.\n%s",
@@ -104,18 +107,33 @@ func (p *Parser) advice() error {
 	if len(p.rules.LogFormats) > 0 {
 		more += "\nThe lines fit no --log-format that was given; it may be given more than once"
 	}
-	return fmt.Errorf("%w: say which field is the %s, with --log-format.\n%s%s", ErrUnclear, what, formatToPaste(p.combined.asFormat(&p.labelled), d.role), more)
+	return fmt.Errorf("%w: say which field is the %s, with --log-format.\n%s%s", ErrUnclear, what, formatToPaste(p.asFormat(), d.role), more)
 }
 
-// undecidedHost stands in the advice for each field that may be the host. A format that still has it is refused.
-const (
-	undecidedHost = "$host_or_other"
-	decideHost    = "Change each " + undecidedHost + " to $host if that field has the site's name, or else to $other"
-)
+// The advice has a variable such as $host_or_other for each field that may have a role. A format that still has one is refused.
+const orOther, undecidedHost = "_or_other", "$host" + orOther
+
+var undecidedVariables = []struct{ name, choice string }{
+	{undecidedHost, "$host if that field has the site's name"},
+	{"$status" + orOther, "$status if that field is the HTTP status, $body_bytes_sent if it is the reply's size"},
+	{"$size" + orOther, "$body_bytes_sent if that field is the reply's size"},
+	{"$cache" + orOther, "$upstream_cache_status if that field is this cache's status"},
+}
+
+// whatToDecide says what must be changed in a format before it can be given, or returns "".
+func whatToDecide(format string) string {
+	var changes []string
+	for _, v := range undecidedVariables {
+		if strings.Contains(format, v.name) {
+			changes = append(changes, "Change each "+v.name+" to "+v.choice+", or else to $other")
+		}
+	}
+	return strings.Join(changes, ". ")
+}
 
 func formatToPaste(format string, doubted role) string {
-	if strings.Contains(format, undecidedHost) {
-		return decideHost + ", check the rest, and give --log-format " + shellWord(format)
+	if changes := whatToDecide(format); changes != "" {
+		return changes + ", check the rest, and give --log-format " + shellWord(format)
 	}
 	variable := "the URL"
 	if doubted != urlRole {
@@ -132,12 +150,13 @@ func shellWord(text string) string {
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
-// asFormat writes a line's layout in nginx's syntax, with each doubted role in its likeliest place.
-func (c *combinedLine) asFormat(l *labelledLine) string {
+// asFormat writes the layout of the combinedLine that was last read in nginx's syntax.
+func (p *Parser) asFormat() string {
+	c := &p.combined
 	var format strings.Builder
 	at := 0
 	for i := 0; i < len(c.fields); i++ {
-		f, variable := c.fields[i], c.variable(i, l)
+		f, variable := c.fields[i], p.variable(i)
 		from := f.start
 		if f.label != "" && strings.HasPrefix(c.text[from:], f.label) {
 			from += len(f.label) + len("=")
@@ -158,8 +177,8 @@ func (c *combinedLine) asFormat(l *labelledLine) string {
 			for i+1 < len(c.fields) && c.fields[i+1].start <= end {
 				i++
 			}
-		case variable == "$other" || variable == "$remote_addr":
-			for i+1 < len(c.fields) && c.continuesList(i+1) && c.variable(i+1, l) == "$other" {
+		case variable == "$other" || variable == "$remote_addr" || variable == "$upstream_addr" || variable == "$upstream_response_time":
+			for i+1 < len(c.fields) && c.continuesList(i+1) && p.variable(i+1) == "$other" {
 				i++
 				end = c.fields[i].start + len(c.fields[i].text)
 			}
@@ -185,17 +204,39 @@ func (c *combinedLine) asFormat(l *labelledLine) string {
 	return strings.ReplaceAll(strings.TrimRight(format.String()+c.text[at:], blanks), "\t", `\t`)
 }
 
+// detailVariables has nginx's variable for each detail that has one.
+var detailVariables = [details]string{
+	typeDetail: "$sent_http_content_type", originDetail: "$upstream_addr", clientDetail: "$remote_addr", agentDetail: "$http_user_agent",
+	fetchDetail: "$upstream_response_time",
+}
+
 var aroundValue = regexp.MustCompile(`(?s)^([\[(<' ]*(?:https?://|host=)?)(.*?)([\])>',;: ]*)$`)
 
 // variable returns nginx's name for a field, or "" if it is the same in every line.
-func (c *combinedLine) variable(i int, l *labelledLine) string {
+func (p *Parser) variable(i int) string {
+	c, l := &p.combined, &p.labelled
 	f := c.fields[i]
+	isDoubted := func(r role) bool { return p.line.roles&(1<<r) != 0 }
+	isNumber := i >= c.status && (f.isNumber() || i == c.size)
+	for d, chosen := range l.details {
+		if chosen.given && chosen.name == f.label && p.entry.details[d] == chosen.optional && detailVariables[d] != "" {
+			return detailVariables[d]
+		}
+	}
 	has := func(r role) bool { return f.label != "" && l.found[r].given && l.found[r].name == f.label }
 	switch {
 	case i == c.request:
 		return "$request"
+	case isDoubted(statusRole) && (isNumber || has(statusRole)):
+		return "$status" + orOther
 	case i == c.status:
 		return "$status"
+	case isDoubted(sizeRole) && (isNumber || f.label != "" && p.meaningOf(f.label).role == sizeRole):
+		return "$size" + orOther
+	case isDoubted(cacheRole) && p.entry.whyNoOutcome != nil && !c.isVisitors(i) && isCacheWord(aroundOutcome.trim(f.text)):
+		return "$cache" + orOther
+	case has(sideRole):
+		return "$varnish_side"
 	case i == c.size, has(sizeRole) && c.size < 0:
 		return "$body_bytes_sent"
 	case i == c.host, has(hostRole):
@@ -218,8 +259,12 @@ func (c *combinedLine) variable(i int, l *labelledLine) string {
 			return "$time_local"
 		}
 		return "$time_iso8601"
-	case i == c.user-2 && isAddress(f.text):
+	case i == c.ended && isDecimal(f.text):
+		return "$msec"
+	case i == c.address:
 		return "$remote_addr"
+	case i == c.agent && p.entry.details[agentDetail] != some(f.text):
+		return "$other"
 	}
 	return cmp.Or(map[int]string{c.agent - 1: "$http_referer", c.agent: "$http_user_agent"}[i], "$other")
 }

@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -30,5 +31,31 @@ func TestTheAdviceDoesNotChooseAmongFieldsThatMayBeTheHost(t *testing.T) {
 		if got := countAll(t, rules, line); got.requests()[want.key] != 1 || got.waits != nil {
 			t.Errorf("%s gives %+v", rules.LogFormats, got)
 		}
+	}
+}
+
+func TestAPrintedFormatGuessesNoField(t *testing.T) {
+	const start = `192.0.2.1 - - [10/Dec/2026:10:53:20 +0000] "GET http://h/a HTTP/1.1" `
+	for _, line := range []string{
+		`[2026-12-10T10:53:20.100Z] "GET /a HTTP/1.1" 200 - via_upstream - "-" 0 1000 4 3 "-" "Till/9" "5f0c" "shop.example" "10.0.0.5:80" outbound|80||web`,
+		start + `200 1000 200 1000 0 0 90 250 120 230 2 DIRECT FIN FIN TCP_MISS`, start + `412 200 1000`, start + `200 1000 MISS HIT`,
+	} {
+		for _, fields := range [][]string{nil, {"host="}} {
+			m := flagInAdvice.FindStringSubmatch(fmt.Sprint(countAll(t, Rules{Fields: fields}, line).waits))
+			if m == nil || m[1] == "" || (Rules{Counters: Measures, LogFormats: m[2:3]}).Check() == nil {
+				t.Errorf("%s\nwith %v has the flag %q", line, fields, m)
+			}
+		}
+	}
+}
+
+func TestAPrintedFormatKeepsTheTimeAndTheDetails(t *testing.T) {
+	const line = `10.9.0.1 - - "GET /a HTTP/1.1" 200 9 "-" "Till/2" shop.example 1799388000.500 client_ip=192.0.2.1 upstream=10.0.0.4:80, 10.0.0.5:80 mime_type=text/css`
+	m := flagInAdvice.FindStringSubmatch(fmt.Sprint(countAll(t, Rules{}, line).waits))
+	rules := Rules{LogFormats: m[2:3]}
+	got := fmt.Sprintln(keyIn(t, rules, "client", line), keyIn(t, rules, "origin", line), keyIn(t, rules, "type", line), keyIn(t, rules, "agent", line),
+		newParser(t, rules).parse(line).Ended.Unix())
+	if got != "192.0.2.1/shop.example 10.0.0.5:80/200/shop.example text/css Till/2 1799388000\n" {
+		t.Errorf("%s gives %s", m[2], got)
 	}
 }

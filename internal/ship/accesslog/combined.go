@@ -23,7 +23,7 @@ type combinedLine struct {
 	// line has none. clock is request if no time comes before the request.
 	client, user, clock, request, status int
 	// These are -1 if the line has no such field.
-	size, agent, host, cache int
+	size, agent, host, cache, ended, address int
 	// maybeHosts has the fields that could be the host, if none of them is the likely one.
 	maybeHosts []int
 }
@@ -58,7 +58,7 @@ func (c *combinedLine) isComposeTag(i int) bool {
 func (p *Parser) readText(line string) error {
 	fields, closed := p.split(line)
 	c := &p.combined
-	*c = combinedLine{text: line, fields: fields, size: -1, agent: -1, host: -1, cache: -1}
+	*c = combinedLine{text: line, fields: fields, size: -1, agent: -1, host: -1, cache: -1, ended: -1, address: -1}
 	if !c.findRequest(p) {
 		if !closed || !slices.ContainsFunc(fields, func(f field) bool { return f.label != "" }) {
 			return errUnfit
@@ -68,6 +68,7 @@ func (p *Parser) readText(line string) error {
 		return errJoined
 	}
 	err := p.readCombined(c)
+	c.findVisitor(p)
 	if p.line.doubt.strength != none {
 		if fits, err := p.readByFormats(stockFormats, line); fits {
 			return err
@@ -81,7 +82,6 @@ func (p *Parser) readCombined(c *combinedLine) error {
 	p.line.form = combinedForm
 	c.findParts()
 	p.readLabels(c)
-	c.findVisitor(e)
 	e.ended, e.status, e.escaped = c.time(&p.lastTime), some(fields[c.status].text), true
 	if front := c.text[:fields[c.request].start]; e.ended.IsZero() {
 		e.hasOddTime = clockTime.MatchString(front) && strings.Contains(front, "[")
@@ -159,17 +159,39 @@ func (c *combinedLine) findParts() {
 	}
 }
 
-// findVisitor takes the client and the agent from their places, unless labelled fields have given them.
-func (c *combinedLine) findVisitor(e *entry) {
-	// The client is the last address before the user, since a host and its port may come first.
-	for i := c.user - 1; i >= c.client && !e.details[clientDetail].given; i-- {
-		if f := c.fields[i]; f.bare() && isAddress(f.text) {
-			e.details[clientDetail] = some(f.text)
+// findVisitor takes the labelled details, and the client and the agent from their places if no label gives them.
+func (c *combinedLine) findVisitor(p *Parser) {
+	e, labelled := &p.entry, &p.labelled.details
+	p.chooseDetails()
+	if client := labelled[clientDetail]; (!client.given || client.place >= unsuited) && !p.detailFields[clientDetail].given {
+		// Of two addresses before the user, one is a proxy's or the server's, and nothing shows which.
+		for i := c.client; i < c.user; i++ {
+			f := c.fields[i]
+			if address := strings.TrimSuffix(f.text, ","); !f.bare() || !isAddress(address) {
+				continue
+			} else if c.address >= 0 && address != e.details[clientDetail].text {
+				c.address, e.details[clientDetail] = -1, optional{}
+				break
+			} else {
+				c.address, e.details[clientDetail] = i, some(address)
+			}
 		}
 	}
-	if c.agent > 0 && !e.details[agentDetail].given {
-		e.details[agentDetail] = some(c.fields[c.agent].text)
+	if c.agent < 0 || p.detailFields[agentDetail].given {
+		return
 	}
+	switch inPlace, agent := c.fields[c.agent].text, labelled[agentDetail]; {
+	case !agent.given && (isLikeAgent(inPlace) || !isLikeAgent(c.fields[c.agent-1].text)): // else the agent comes first
+		e.details[agentDetail] = some(inPlace)
+	case agent.isCalled("agent") && agent.text != inPlace && isLikeAgent(inPlace):
+		e.details[agentDetail] = optional{} // the label may be a collector's
+	}
+}
+
+// isLikeAgent reports whether text starts with a product and its version, as Till/2.
+func isLikeAgent(text string) bool {
+	slash := strings.IndexByte(text, '/')
+	return slash > 0 && slash+1 < len(text) && isDigit(text[slash+1]) && isLetter(text[0]) && !isDomain(text[:slash])
 }
 
 // readLabels offers each labelled field. After the status, "cache:HIT" and "cache: HIT" are labelled too.
@@ -194,7 +216,7 @@ func (p *Parser) readLabels(c *combinedLine) {
 			c.fields[next].label, f.label = f.label, ""
 			continue
 		}
-		p.offer(m, labelledValue(*f))
+		p.offerField(m, labelledValue(*f), c.text, c.fields[i:])
 	}
 }
 
@@ -306,6 +328,7 @@ func (c *combinedLine) time(last *knownTime) time.Time {
 	for i, f := range c.fields {
 		if i != c.request && !c.isVisitors(i) && !c.isForwarded(i) {
 			if t := timeAt(c.text, f); !t.IsZero() {
+				c.ended = i
 				return t
 			}
 		}

@@ -164,14 +164,17 @@ func (p *Parser) readDeclared(m *fitting) error {
 		e.outcome = outcomeInLog(cache.text)
 	}
 	e.noteCacheWord(cache.text)
-	p.findOwn(func(name string) optional {
+	byName := func(name string) optional {
 		if at := slices.IndexFunc(f.variables, func(v nginxVariable) bool { return cmp.Or(v.label, v.name) == name }); at >= 0 {
 			return some(m.values[at])
 		}
 		return optional{}
-	})
+	}
+	p.findOwn(byName)
 	for d, at := range f.detailsAt {
-		if at >= 0 {
+		if name := p.detailFields[d]; name.given {
+			e.details[d] = byName(name.text)
+		} else if at >= 0 {
 			e.details[d] = some(m.values[at])
 		}
 	}

@@ -24,6 +24,8 @@ var (
 		`(?:<\d+>)?(?:` + bsdStamp + `|` + isoStamp + `)\s+(?:[\w<][^\s"]*\s+){0,2}?` + syslogTag,
 		`\d{10}\.\d{6} \S+ ` + syslogTag,
 		`(?:<\d+>)?` + bsdStamp + `\s+[\w.-]+\s+`,
+		// A level alone, as systemd reads it.
+		`<\d{1,3}>`,
 	}, "|") + `)`)
 	// fluentdPrefix has a time and a tag, which looks like a domain name.
 	fluentdPrefix = regexp.MustCompile(`^` + isoStamp + `\t[\w.-]+\t\{$`)
@@ -53,6 +55,9 @@ func (p *Parser) detect(whole string) error {
 	}
 	if !fits {
 		err = p.recognise(line)
+	}
+	if len(line) < len(whole) && hasNoZone(p.entry.ended) {
+		p.timing.noteCarried(carriedAt(whole), true)
 	}
 	if e := &p.entry; e.ended.IsZero() && err == nil {
 		e.ended = carriedAt(whole)
@@ -85,7 +90,7 @@ func (p *Parser) recognise(line string) error {
 	if err := p.readEnvoy(line); err != errUnfit {
 		return err
 	}
-	if tab := strings.IndexByte(line, '\t'); tab > 0 && strings.Contains(line[:tab], ":") {
+	if tab := strings.IndexByte(line, '\t'); tab > 0 {
 		if err := p.readCaddyConsole(line); err != errUnfit {
 			return err
 		}

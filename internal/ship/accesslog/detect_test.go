@@ -114,6 +114,17 @@ func TestLayoutsThatAreRead(t *testing.T) {
 
 var flagInAdvice = regexp.MustCompile(`(--log-format) '(.*?)'|(--fields) '?([^ ,']+)`)
 
+// decideLast demands that a format is refused, and gives each open role to the last field that may have it.
+func decideLast(t *testing.T, format string) string {
+	if (Rules{Counters: Measures, LogFormats: []string{format}}).Check() == nil {
+		t.Errorf("%s guesses a field", format)
+	}
+	for open, variable := range map[string]string{"$size_or_other": "$body_bytes_sent", "$cache_or_other": "$upstream_cache_status"} {
+		format = strings.ReplaceAll(strings.Replace(format, open, "$other", max(0, strings.Count(format, open)-1)), open, variable)
+	}
+	return format
+}
+
 func TestLayoutsThatWaitCountOnceTheyAreDeclared(t *testing.T) {
 	for _, line := range layouts(t, "declared.txt") {
 		given, layout, _ := strings.Cut(line, " <- ")
@@ -126,6 +137,8 @@ func TestLayoutsThatWaitCountOnceTheyAreDeclared(t *testing.T) {
 		flag, value, _ := strings.Cut(given, " ")
 		if m := flagInAdvice.FindStringSubmatch(waits.Error()); given == "paste" && m != nil {
 			flag, value = m[1]+m[3], m[2]+m[4]
+		} else if given == "decide" && m != nil {
+			flag, value = m[1], decideLast(t, m[2])
 		}
 		if early := fmt.Sprintf("%.150s", waits); !strings.Contains(early, flag) && (given == "paste" || !strings.Contains(early, "--log-format")) {
 			t.Errorf("%s\nhas the advice %q, with no early %s", layout, waits, flag)

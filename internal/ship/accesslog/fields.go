@@ -39,6 +39,8 @@ type field struct {
 
 func (f field) bare() bool { return !f.quoted && f.label == "" }
 
+func (f field) isNumber() bool { return f.bare() && isDigits(f.text) }
+
 // split parts a line into fields. closed is false if the line ends within quotation marks.
 func (p *Parser) split(line string) (fields []field, closed bool) {
 	fields = p.fields[:0]

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,10 +41,12 @@ func (p *Parser) readHAProxy(line string) error {
 		return errUnfit
 	}
 	// HAProxy escapes the quotation marks and braces that a visitor sends.
-	captures, request, _ := strings.Cut(rest, `"`)
+	captures, request, hasRequest := strings.Cut(rest, `"`)
 	request, after, _ := strings.Cut(request, `"`)
-	captures = trimBlanks(captures)
-	if captures != "" && captures[0] != '{' || after != "" && !afterHAProxysRequest.MatchString(after) {
+	captured, ok := splitCaptures(trimBlanks(captures))
+	if !hasRequest && strings.HasPrefix(rest, " {") && !strings.Contains(rest[strings.LastIndexByte(rest, '{'):], "} ") {
+		return errCutURL
+	} else if !ok || after != "" && !afterHAProxysRequest.MatchString(after) {
 		return errUnfit
 	}
 
@@ -67,32 +70,54 @@ func (p *Parser) readHAProxy(line string) error {
 	var parts [3]string // the method, the URL, the protocol
 	cutWords(request, parts[:])
 	e.method, e.url = parts[0], unescapeHAProxy(parts[1])
-	if parts[2] == "" {
+	if request == "<BADREQ>" {
+		e.method, p.line.abstains = "", true
+		return nil
+	} else if parts[2] == "" {
 		p.noteCutURL()
 	}
-	p.readCaptures(captures)
+	p.readCaptures(captured)
 	return nil
 }
 
+// splitCaptures returns the headers in up to two blocks, as {a|b} {c}. It is false for any other text.
+func splitCaptures(blocks string) (headers []string, ok bool) {
+	for n := 0; blocks != ""; n++ {
+		block, rest, isClosed := strings.Cut(blocks, "}")
+		if n == 2 || !isClosed || strings.LastIndexByte(block, '{') != 0 {
+			return nil, false
+		}
+		headers, blocks = slices.AppendSeq(headers, strings.SplitSeq(block[1:], "|")), strings.TrimPrefix(rest, " ")
+	}
+	return headers, true
+}
+
 // readCaptures gives the captured headers the names capture1, capture2 and so on, for Rules.Fields.
-func (p *Parser) readCaptures(blocks string) {
-	e := &p.entry
-	var mayHaveHost *meaning
-	var host *candidate
-	if blocks != "" {
+func (p *Parser) readCaptures(headers []string) {
+	e, found := &p.entry, &p.labelled.found
+	if len(headers) > 0 || len(p.named) > 0 {
 		p.labelled = labelledLine{}
-		host = &p.labelled.found[hostRole]
-		for i, text := range strings.Split(strings.Replace(strings.Trim(blocks, "{}"), "} {", "|", 1), "|") {
-			m, text := p.meaningOf("capture"+strconv.Itoa(i+1)), unescapeHAProxy(text)
-			p.offer(m, text)
-			if mayHaveHost == nil && m.detail == 0 && mayBeHost(text) && !p.isGivenHost(text) {
-				mayHaveHost = m
-			}
+	}
+	var mayHaveHost *meaning
+	for i, text := range headers {
+		m, text := p.meaningOf("capture"+strconv.Itoa(i+1)), unescapeHAProxy(text)
+		p.offer(m, text)
+		if mayHaveHost == nil && m.named == 0 && mayBeHost(text) && !p.isGivenHost(text) {
+			mayHaveHost = m
 		}
 	}
+	if len(headers) > 0 {
+		if found[cacheRole].given {
+			e.noteCacheWord(p.takeCache())
+		}
+		if found[sizeRole].given {
+			p.takeSize()
+		}
+		p.chooseDetails()
+	}
 	switch {
-	case host != nil && host.given:
-		e.host = host.text
+	case len(headers) > 0 && found[hostRole].given:
+		e.host = found[hostRole].text
 		return
 	case mayHaveHost != nil && !p.absent[hostRole]:
 		p.doubtName(hostRole, marked, mayHaveHost, nil)

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"net/netip"
+	"os"
 	"regexp"
 	"strings"
 )
@@ -50,6 +51,18 @@ func (p *Parser) doubtMissingHost() {
 	if status, _ := statusCode(e.status.text); isPath(e.url) && isEmpty(e.host) && !p.absent[hostRole] && (isSuccess(status) || !e.status.given) {
 		p.doubtField(hostRole, marked)
 	}
+}
+
+// machineName is a variable so that a test can be on any machine.
+var machineName, _ = os.Hostname()
+
+// isThisMachine reports whether a name is this machine's, with or without its domain.
+func isThisMachine(name string) bool {
+	short, long := machineName, name
+	if len(short) > len(long) {
+		short, long = long, short
+	}
+	return short != "" && short != "localhost" && strings.EqualFold(short, long[:len(short)]) && (len(long) == len(short) || long[len(short)] == '.')
 }
 
 // isPath reports whether a request's target has no host of its own.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -23,6 +24,14 @@ type jsonReader struct {
 
 // readJSON reads a line that is one JSON object.
 func (p *Parser) readJSON(line string) error {
+	if err := p.offerJSON(line); err != nil {
+		return err
+	}
+	return p.readLabelled()
+}
+
+// offerJSON offers each field of such a line.
+func (p *Parser) offerJSON(line string) error {
 	j := &p.json
 	j.text, j.path, p.labelled = mendJSON(strings.TrimRight(line, ", \t")), j.path[:0], labelledLine{}
 	j.input.Reset()
@@ -34,7 +43,7 @@ func (p *Parser) readJSON(line string) error {
 		return errBadJSON
 	}
 	p.line.form = jsonForm
-	return p.readLabelled()
+	return nil
 }
 
 // readValue reads the next value, and offers each text or number in it under the name of its path.
@@ -50,7 +59,11 @@ func (p *Parser) readValue(depth int) error {
 			m = p.meaningOf(string(j.path))
 		}
 		end := int(j.decoder.InputOffset())
-		p.offer(m, plain(j.text[end-len(raw):end]))
+		text := plain(j.text[end-len(raw) : end])
+		if raw[0] == '[' && len(text) == len(raw) {
+			text = listed(m, text)
+		}
+		p.offer(m, text)
 		return nil
 	}
 	if _, err := j.decoder.ReadToken(); err != nil {
@@ -90,6 +103,17 @@ func plain(raw string) string {
 	}
 	unquoted, _ := jsontext.AppendUnquote(nil, text) // half a surrogate pair becomes U+FFFD
 	return string(unquoted)
+}
+
+// listed returns the value of a field that is a list, but not of one text. An empty list is no value. A
+// detail's values are joined, as HTTP joins those of a header and nginx those of the servers that it tried.
+func listed(m *meaning, raw string) string {
+	var values []string
+	if m.role == cacheRole || m.role == headerRole || m.role == sizeRole || m.role == noRole && m.detail == 0 ||
+		json.Unmarshal([]byte(raw), &values) != nil || len(values) > 0 && m.detail == 0 {
+		return raw
+	}
+	return strings.Join(values, ", ")
 }
 
 // mendJSON makes JSON of what nginx writes. Without escape=json it writes \xE9, which JSON does

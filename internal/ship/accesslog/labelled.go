@@ -9,12 +9,15 @@ import (
 
 // A labelledLine collects the fields of a line that have names, in JSON, logfmt or LTSV alike.
 type labelledLine struct {
-	found [roles]candidate
-	signs sign
+	found   [roles]candidate
+	details [details]candidate
+	signs   sign
 	// shape is a hash of the names that have a role.
 	shape uint32
 	// day and clock are the halves of a time that is in two fields.
 	day, clock string
+	// date is the Date of the reply.
+	date string
 	// suspects has, for some roles, the first field of no known role whose value would suit it.
 	suspects [roles]*meaning
 }
@@ -43,8 +46,11 @@ const unsuited = 10
 func (p *Parser) offer(m *meaning, text string) {
 	l := &p.labelled
 	l.signs |= m.signs
-	if m.detail > 0 && isEmpty(p.entry.details[m.detail-1].text) {
-		p.entry.details[m.detail-1] = some(text)
+	p.namedInLine |= m.named
+	if m.detail > 0 {
+		l.offerDetail(m, text)
+	} else if m.signs&isDate != 0 {
+		l.date = text
 	}
 	for _, counter := range m.inWholes.All() {
 		p.entry.ownInWholes[counter] = some(text)
@@ -106,16 +112,13 @@ func suits(m *meaning, text string) (ok bool) {
 	case cacheRole, headerRole:
 		return outcomeOf(text) != unknown
 	case endRole:
-		return len(text) >= secondsDigits && (isDigits(text[:secondsDigits]) || len(text) > len("1/1/06 0:00:00") && strings.Count(text, ":") > 1)
+		return hasExponent(text) && !parseTime(text).IsZero() || len(text) >= secondsDigits && (isDigits(text[:secondsDigits]) || len(text) > len("1/1/06 0:00:00") && strings.Count(text, ":") > 1)
 	case hostRole:
 		// Beside a domain name, an address or a word under "host" is the client's or the machine's.
 		return !isEmpty(text) && (m.tier == 0 || m.folded != "host" || isDomain(text))
 	}
 	return !isEmpty(text)
 }
-
-// sameMoment is how far apart two times of one request may be, as its start and its end.
-const sameMoment = time.Minute
 
 // disagree reports whether two values for a role would count differently.
 func disagree(r role, a, b string) bool {
@@ -204,11 +207,7 @@ func (p *Parser) readLabelled() error {
 		return errNoTraffic
 	}
 	p.takeRequest()
-	// Beside a wrapped line, a path is that of the file which a collector took it from.
-	message := found[messageRole]
-	wrapped := message.given && e.url == found[pathRole].text &&
-		(!found[statusRole].given || l.signs&ofCollector != 0 && strings.Contains(message.text, " HTTP/") && !strings.Contains(message.text, e.url))
-	if e.key == "" && (e.url == "" || wrapped) {
+	if e.key == "" && (e.url == "" || l.isWrapper(e.url)) {
 		return p.readWithoutURL()
 	} else if e.key == "" && l.isMessage() {
 		return errNoTraffic
@@ -231,19 +230,42 @@ func (p *Parser) readLabelled() error {
 	if err := p.takeStatus(); err != nil {
 		return err
 	}
+	if l.isCaddys() {
+		p.allowForCaddy()
+	}
 	e.noteCacheWord(word)
 	p.checkQueryIfSquids(word)
+	p.chooseDetails()
 	_, err := p.partOddHost()
 	return err
+}
+
+// isWrapper reports whether a record with a URL holds a whole line. The URL is then the path of the file which a collector took it from.
+func (l *labelledLine) isWrapper(url string) bool {
+	found := &l.found
+	message := found[messageRole].text
+	switch {
+	case !found[messageRole].given || url != found[pathRole].text:
+		return false
+	case found[statusRole].given:
+		return l.signs&ofCollector != 0 && strings.Contains(message, " HTTP/") && !strings.Contains(message, url)
+	}
+	return strings.Contains(message, "/") || !found[methodRole].given && !found[sizeRole].given
+}
+
+func (l *labelledLine) isCaddys() bool {
+	return l.signs&ofCaddy != 0 || strings.HasPrefix(l.found[loggerRole].text, caddyAccessLogger)
 }
 
 // isMessage reports whether a line is a server's own message about a request, which has its own line too.
 func (l *labelledLine) isMessage() bool {
 	found := &l.found
-	if logger := found[loggerRole].text; strings.HasPrefix(logger, "http.") && found[levelRole].given {
-		return !strings.HasPrefix(logger, "http.log.access") // Caddy's
+	if l.isCaddysMessage(found[loggerRole].text) {
+		return true
+	} else if strings.HasPrefix(found[loggerRole].text, caddyAccessLogger) {
+		return false
 	}
-	return found[messageRole].given && found[levelRole].given && !found[statusRole].given && !found[sizeRole].given && l.suspects[statusRole] == nil
+	return found[messageRole].text != "" && found[levelRole].given && !found[statusRole].given && !found[sizeRole].given && l.suspects[statusRole] == nil
 }
 
 // forgetWordsOfOrders is for a line with a key, which need not be of HTTP. Its "status", "code" or
@@ -265,18 +287,16 @@ func (l *labelledLine) forgetWordsOfOrders() {
 func (p *Parser) readWithoutURL() error {
 	found := p.labelled.found
 	status, hasStatus := statusCode(found[statusRole].text)
-	if hasStatus && !isSuccess(status) {
-		return errNoTraffic
+	hasFailed := hasStatus && !isSuccess(status)
+	if hasFailed && !strings.Contains(found[messageRole].text, " HTTP/") {
+		return p.readRefused()
 	} else if found[messageRole].given {
-		message, outer := strings.TrimRight(found[messageRole].text, "\r\n"), p.line
-		p.entry.url, p.entry.method, p.entry.whyOtherKey, p.line = "", "", nil, layoutReading{}
-		err := p.detect(message)
+		outer := p.line
+		err := p.unwrap(p.detect)
 		switch {
-		case err == nil && strings.Contains(message, "\n"):
-			return errJoined
 		case err != errUnfit && err != errNoTraffic:
 			return err
-		case !hasStatus && !(found[cacheRole].given && found[sizeRole].given) && (err == errNoTraffic || found[levelRole].given):
+		case hasFailed, !hasStatus && !(found[cacheRole].given && found[sizeRole].given) && (err == errNoTraffic || found[levelRole].given):
 			p.line = layoutReading{}
 			return errNoTraffic
 		case p.line.doubt.strength != none:
@@ -288,6 +308,46 @@ func (p *Parser) readWithoutURL() error {
 		p.doubtName(urlRole, marked, nil, nil)
 	}
 	return errNoURL
+}
+
+// readRefused reads a line with an error's status and no URL, as for a request that could not be parsed.
+// Anyone can cause one, so it shows nothing of the layout.
+func (p *Parser) readRefused() error {
+	l, e := &p.labelled, &p.entry
+	found := &l.found
+	isOfRequest := found[sizeRole].given || found[targetRole].given || found[urlRole].given || found[requestRole].given
+	if !isOfRequest && (found[messageRole].given || found[levelRole].given) || l.isMessage() {
+		return errNoTraffic
+	}
+	e.url, e.status = "", found[statusRole].optional
+	p.timing.isCaddys = l.isCaddys()
+	p.chooseDetails()
+	p.line = layoutReading{form: p.line.form, abstains: true}
+	return nil
+}
+
+// unwrap reads the line that a collector's record holds. Of the record's other fields, only its time
+// and the details that Rules.Fields names say anything of the request.
+func (p *Parser) unwrap(read func(line string) error) error {
+	l, e := &p.labelled, &p.entry
+	message, carried, isPrompt := strings.TrimRight(l.found[messageRole].text, "\r\n"), e.ended, l.signs&ofPromptCarrier != 0
+	outer := l.details
+	e.url, e.method, e.whyOtherKey, p.line = "", "", nil, layoutReading{}
+	p.namedInLine &= p.namedWhere(func(f namedField) bool { return f.role == noRole })
+	err := read(message)
+	for d, c := range outer {
+		if c.place == declared && !e.details[d].given {
+			e.details[d] = c.optional
+		}
+	}
+	if e.ended.IsZero() {
+		e.ended = carried
+	}
+	p.timing.noteCarried(carried, isPrompt)
+	if err == nil && strings.Contains(message, "\n") {
+		return errJoined
+	}
+	return err
 }
 
 // takeRequest finds the method and the target, with its query.
@@ -420,6 +480,8 @@ func (p *Parser) takeHost() {
 	case !host.isCalled("host") || p.isGivenHost(e.host):
 	case l.signs&ofCollector != 0 || strings.Contains(l.found[messageRole].text, " HTTP/"):
 		p.doubtName(hostRole, marked, host.meaning, nil) // a collector calls its machine so
+	case isThisMachine(e.host) && (p.line.form != combinedForm || l.suspects[hostRole] != nil || isSameHost(e.host, machineName)):
+		p.doubtName(hostRole, usual, host.meaning, cmp.Or(l.suspects[hostRole], server.meaning))
 	case p.line.form == ltsvForm && l.signs&ofClient == 0 && isAddress(e.host):
 		e.host = "" // LTSV's own label for the client
 	case isDomain(e.host):
@@ -460,7 +522,7 @@ func (p *Parser) takeTime() (clear bool) {
 	e.ended = cmp.Or(ended, began, e.ended)
 	if e.ended.IsZero() && l.day != "" && l.clock != "" {
 		e.noteTime(l.day + " " + l.clock)
-	} else if e.ended.IsZero() {
+	} else if e.ended.IsZero() && (e.key == "" || end.isDeclared() || strings.Count(end.text, ":") > 1 && len(end.text) > len("1/1/06 0:00:00")) { // else it may be an order's
 		e.noteTime(cmp.Or(end.text, start.text))
 	}
 	return end.rival == nil && (ended.IsZero() || began.IsZero() || end.tier <= 0 || ended.Sub(began).Abs() <= sameMoment)
@@ -468,6 +530,9 @@ func (p *Parser) takeTime() (clear bool) {
 
 // readLTSV reads labelled values that tabs part, or returns errUnfit. nginx escapes a visitor's tabs.
 func (p *Parser) readLTSV(line string) error {
+	if first, _, _ := strings.Cut(line, "\t"); !strings.Contains(first, ":") {
+		return errUnfit
+	}
 	p.labelled = labelledLine{}
 	for pair := range strings.SplitSeq(strings.TrimRight(line, blanks), "\t") {
 		label, text, ok := strings.Cut(pair, ":")
@@ -519,7 +584,7 @@ func (p *Parser) readLogfmt(line string, fields []field) error {
 	found, unlabelled := &p.labelled.found, ""
 	partedByCommas := len(fields) > 1 && strings.HasSuffix(line[:fields[1].start], ", ")
 	var words []string // cache statuses with no label
-	for _, f := range fields {
+	for i, f := range fields {
 		if f.label != "" {
 			m, text := p.meaningOf(f.label), labelledValue(f)
 			if m.role == endRole && !f.quoted && isTime(f) && strings.Contains(f.text, "/") {
@@ -527,7 +592,7 @@ func (p *Parser) readLogfmt(line string, fields []field) error {
 			} else if partedByCommas && !f.quoted {
 				text = strings.TrimSuffix(text, ",")
 			}
-			p.offer(m, text)
+			p.offerField(m, text, line, fields[i:])
 		} else if isTime(f) {
 			p.entry.ended = cmp.Or(p.entry.ended, timeAt(line, f))
 		} else if isDomain(hostIn(f)) {

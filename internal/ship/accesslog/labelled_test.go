@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -187,6 +188,49 @@ func TestASecondHostOrURLIsNotPassedOver(t *testing.T) {
 	} {
 		if got := countAll(t, Rules{Host: "shop.example"}, line); (got.waits != nil) != waits {
 			t.Errorf("%s gives %+v", line, got)
+		}
+	}
+}
+
+func TestALabelledLineOfARequestIsNeverDropped(t *testing.T) {
+	const failed = `192.0.2.1 - - [10/Dec/2026:10:53:20 +0000] "GET /a HTTP/1.1" 404 9`
+	for line, want := range map[string]string{
+		`{"host":"h","request_uri":"","status":400,"body_bytes_sent":150}`:                              "(no URL) [0 1]",
+		`{"host":"h","request":"\u0016\u0003","status":400}`:                                            "(no URL) [0 1]",
+		`{"host":"h","status":408}`:                                                                     "(no URL) [0 1]",
+		"host:h\turi:-\tstatus:400":                                                                     "(no URL) [0 1]",
+		`level=info msg=served url=- status=400`:                                                        "(no URL) [0 1]",
+		`{"status":404,"message":` + asJSON(failed) + `}`:                                               "/a [0 1]",
+		`{"level":"error","msg":"no such order","status":404}`:                                          "ignored",
+		`{"DownstreamContentSize":10,"RequestMethod":"GET","RequestPath":"/a","level":"info","msg":""}`: "/a [1 ?]",
+		`{"RequestMethod":"GET","RequestPath":"/a","level":"info","msg":""}`:                            "/a [1 ?]",
+		`{"level":"info","msg":"served","method":"GET","path":"/a","bytes":10}`:                         "/a [1 ?]",
+		`{"level":"info","msg":"started","method":"GET","path":"/a"}`:                                   "ignored",
+	} {
+		if got := parse(t, Rules{Counters: []string{"requests", "errors_4xx"}}, line); got != want {
+			t.Errorf("%s gives %s, want %s", line, got, want)
+		}
+	}
+}
+
+func TestThisMachinesNameIsNotTakenForTheHost(t *testing.T) {
+	defer func(was string) { machineName = was }(machineName)
+	for _, machineName = range []string{"gate", "gate.fernway.example"} {
+		for _, name := range []string{"gate", "GATE.fernway.example"} {
+			for _, line := range []string{
+				`{"host":"` + name + `","site_host":"shop.example","url":"/a","status":200}`, `host=` + name + ` url=/a status=200`,
+				plainRequest + ` host=` + name + ` site_host=shop.example`,
+			} {
+				if waits := countAll(t, Rules{}, line).waits; !strings.Contains(fmt.Sprint(waits), "--fields host=host") {
+					t.Errorf("on %s, %s gives %v", machineName, line, waits)
+				}
+				if waits := countAll(t, Rules{Fields: []string{"host=host"}}, line).waits; waits != nil {
+					t.Errorf("with the flag, %s gives %v", line, waits)
+				}
+			}
+		}
+		if waits := countAll(t, Rules{}, `host=gateway.example url=/a status=200`).waits; waits != nil {
+			t.Errorf("another name gives %v", waits)
 		}
 	}
 }

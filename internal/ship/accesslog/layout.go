@@ -47,6 +47,8 @@ type doubt struct {
 	strength strength
 	// fields are those that may have it, if they have names.
 	fields [2]*meaning
+	// detail, with noRole, is 1 more than the detail that is in doubt.
+	detail detail
 }
 
 // A layoutReading is what a line has shown of its layout.
@@ -65,6 +67,10 @@ type layoutReading struct {
 	// about. isOwnDoubt means that it has some other doubt, which no header explains.
 	shown, doubted headerSet
 	isOwnDoubt     bool
+	// roles has a bit for each role that is in doubt.
+	roles uint32
+	// lacks has the fields that Rules.Fields names, and the line does not have.
+	lacks namedSet
 }
 
 // hashText adds text to a hash, as FNV does.
@@ -79,9 +85,9 @@ func (p *Parser) doubtField(r role, s strength) { p.doubtName(r, s, nil, nil) }
 
 // doubtName notes a doubt, and takes from the entry what depends on it.
 func (p *Parser) doubtName(r role, s strength, field, rival *meaning) {
-	p.line.isOwnDoubt = true
+	p.line.isOwnDoubt, p.line.roles = true, p.line.roles|1<<r
 	if s > p.line.doubt.strength {
-		p.line.doubt = doubt{r, s, [2]*meaning{field, rival}}
+		p.line.doubt = doubt{role: r, strength: s, fields: [2]*meaning{field, rival}}
 	}
 	switch e := &p.entry; {
 	case s == usual:
@@ -139,6 +145,8 @@ type unsettled struct {
 	votes, lastClear int
 	// settledAt is for SettledAt.
 	settledAt int
+	// lacks has the fields that Rules.Fields names, and some of the lines do not have.
+	lacks namedSet
 }
 
 // vote counts a line for or against its layout.
@@ -150,7 +158,7 @@ func (p *Parser) vote(text string, r *Record) {
 		if r.Kind == Traffic {
 			p.lastClear = text
 			p.voteFor()
-			if !line.abstains && p.unsettled.first() == nil {
+			if !line.abstains && p.unsettled.first() == nil && p.unseenNamed() == 0 {
 				p.unsettled.settledAt = r.End
 			}
 		}
@@ -225,13 +233,16 @@ func (p *Parser) hasUsualShape() bool { return uint32(p.Layout>>usualShape) == p
 // layout of some is unclear, and the error says which flag declares it. The caller must then drop
 // all those records, and may read their lines again later, with any that have come since.
 func (p *Parser) Settle() error {
-	u := p.unsettled
+	u, unseen := p.unsettled, p.unseenNamed()
 	p.unsettled = unsettled{}
-	first := u.first()
-	if first == nil {
+	var err error
+	if unseen != 0 {
+		err = p.adviceForUnseen(unseen)
+	} else if first := u.first(); first != nil {
+		err = p.reread(first.sample).advice()
+	} else {
 		return nil
 	}
-	err := p.reread(first.sample).advice()
 	p.Layout, p.varnish.latest = u.layout, u.latest
 	return err
 }
@@ -273,6 +284,7 @@ func (p *Parser) reread(text string) *Parser {
 // scout returns a parser with the same rules and knowledge, whose reading changes nothing here.
 func (p *Parser) scout() *Parser {
 	return &Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern, formats: p.formats, roleOf: p.roleOf, absent: p.absent,
+		CountsOthers: p.CountsOthers, CountsPersonal: p.CountsPersonal, named: p.named, namedSeen: p.namedSeen,
 		detailFields: p.detailFields, measures: p.measures, values: make([]uint64, len(p.values))}
 }
 
@@ -288,7 +300,9 @@ func (p *Parser) learn(data []byte) {
 			quoted[scout.line.quotedCache]++
 		}
 	}
-	p.Layout |= scout.Layout & (1<<cachePlace - 1 | hasReferrer.mask() | hasAgent.mask()) &^ quotesCache.mask()
+	p.Layout |= scout.Layout & (1<<cachePlace - 1 | hasReferrer.mask() | hasAgent.mask() | isSquids.mask()) &^ quotesCache.mask()
+	zone := isInUTC.mask() | isInLocalTime.mask()
+	p.Layout = p.Layout&^zone | scout.Layout&zone
 	if p.hasUsualShape() && p.trait(cachePlace) == 0 {
 		alike += int(p.trait(credits)) // earlier lines had no status there
 	}
@@ -309,19 +323,23 @@ func (p *Parser) learn(data []byte) {
 type trait int
 
 const (
-	isSpool      trait = 0  // a line of a spool has been seen
-	keepsQueries trait = 1  // Squid has logged a query
-	isUnpadded   trait = 2  // a duration has lacked the blanks that Squid puts before it (trafficserver.go)
-	logsPaths    trait = 3  // a request has had a bare path, so the format adds no host to it
-	hasForwarded trait = 4  // the field after the agent is a header (headers.go)
-	quotesCache  trait = 5  // the field in cachePlace is quoted
-	hasSideC     trait = 6  // a line has had a bare c, as for Varnish's client side
-	hasLetters   trait = 7  // a line has had a bare letter that is no side
-	cachePlace   trait = 8  // the place of the unlabelled cache status
-	credits      trait = 16 // see mostCredit
-	hasSettled   trait = 24 // there have been leastCredit credits
-	hasReferrer  trait = 29 // the referrer's place is a header's
-	hasAgent     trait = 31 // and so is the agent's
+	isSpool       trait = 0  // a line of a spool has been seen
+	keepsQueries  trait = 1  // Squid has logged a query
+	isUnpadded    trait = 2  // a duration has lacked the blanks that Squid puts before it (trafficserver.go)
+	logsPaths     trait = 3  // a request has had a bare path, so the format adds no host to it
+	hasForwarded  trait = 4  // the field after the agent is a header (headers.go)
+	quotesCache   trait = 5  // the field in cachePlace is quoted
+	hasSideC      trait = 6  // a line has had a bare c, as for Varnish's client side
+	hasLetters    trait = 7  // a line has had a bare letter that is no side
+	cachePlace    trait = 8  // the place of the unlabelled cache status
+	credits       trait = 16 // see mostCredit
+	hasSettled    trait = 24 // there have been leastCredit credits
+	isInUTC       trait = 25 // Caddy's times with no zone are in UTC
+	isInLocalTime trait = 26 // or they are in local time
+	hasNamed      trait = 27 // lines have had each field that Rules.Fields names
+	isSquids      trait = 28 // a line has shown that Squid writes the log, and not Traffic Server
+	hasReferrer   trait = 29 // the referrer's place is a header's
+	hasAgent      trait = 31 // and so is the agent's
 	// owesCredit means that lines have lately passed on credit with no mark.
 	owesCredit trait = 30
 	// usualShape has the last four bytes: the shape of most of the recent clear lines.

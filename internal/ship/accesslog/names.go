@@ -96,6 +96,10 @@ type meaning struct {
 	// inWholes has the counters that take the field in their own units, and detail is 1 more than its detail, or 0.
 	inWholes item.CounterSet
 	detail   detail
+	// detailTier orders the names of a detail, as tier does those of a role.
+	detailTier int
+	// named has the pairs of Rules.Fields that name it.
+	named namedSet
 }
 
 // declared is the tier of a name that the operator has given its role.
@@ -125,7 +129,7 @@ func fold(name string) string {
 }
 
 // A sign is what a name shows of its line, or of its value, apart from a role.
-type sign uint8
+type sign uint32
 
 const (
 	ofClient sign = 1 << iota
@@ -139,16 +143,36 @@ const (
 	// ofReply marks a header of the reply, and mayBeQuery a name that hints at the query.
 	ofReply
 	mayBeQuery
+	ofCaddy
+	// ofCaddysError marks the message that Caddy writes beside the line of a request that failed.
+	ofCaddysError
+	// These mark the headers Date, Upgrade and Age of a reply.
+	isDate
+	isUpgrade
+	hasAge
+	// ofSource marks a name that says where a wrapped line comes from.
+	ofSource
+	// ofPromptCarrier marks a wrapper whose time was taken as the line was written.
+	ofPromptCarrier
+	// inPattern marks a name that Rules.Pattern spells out.
+	inPattern
 )
 
 var signs = map[sign]*regexp.Regexp{
-	ofClient:    regexp.MustCompile(`^(?:remote(?:addr.*|host)?$|client|src|peer)|ip$`),
-	ofNginx:     regexp.MustCompile(`^(?:upstream(?:cache|addr|status|response)|bodybytessent|remoteaddr$|sn$)`),
-	ofVarnish:   regexp.MustCompile(`^(?:varnish|handling$|hitmiss$)`),
-	ofCollector: regexp.MustCompile(`^(?:sourcetype|logfilepath|logoffset|agenttype|inputtype|@version|shortmessage|pri|facility|procid)$`),
-	ofReply:     regexp.MustCompile(`^(?:res(?:p|ponse)?headers|downstream|senthttp)`),
-	mayBeQuery:  regexp.MustCompile(`q(?:ue)?ry|args|params|parameters|search`),
-	ofOther:     regexp.MustCompile(`forward|xff|agent|^ua$|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
+	ofClient:        regexp.MustCompile(`^(?:remote(?:addr.*|host)?$|client|src|peer)|ip$`),
+	ofNginx:         regexp.MustCompile(`^(?:upstream(?:cache|addr|status|response)|bodybytessent|remoteaddr$|sn$)`),
+	ofVarnish:       regexp.MustCompile(`^(?:varnish|handling$|hitmiss$)`),
+	ofCollector:     regexp.MustCompile(`^(?:sourcetype|logfilepath|logoffset|agenttype|inputtype|@version|shortmessage|pri|facility|procid)$`),
+	ofCaddy:         regexp.MustCompile(`^(?:request\.remote_ip$|resp_headers\.)`),
+	ofCaddysError:   regexp.MustCompile(`^err_trace$`),
+	isDate:          regexp.MustCompile(`^resp_headers\.Date$`),
+	isUpgrade:       regexp.MustCompile(`^resp_headers\.Upgrade$`),
+	hasAge:          regexp.MustCompile(`^resp_headers\.Age$`),
+	ofSource:        regexp.MustCompile(`^(?:(?:log)?file(?:name|path)?|path|source|stream|tag|container(?:id|name)|treetop.*|realtimetimestamp)$`),
+	ofPromptCarrier: regexp.MustCompile(`^(?:stream|realtimetimestamp|pri|facility|procid)$`),
+	ofReply:         regexp.MustCompile(`^(?:res(?:p|ponse)?headers|downstream|senthttp)`),
+	mayBeQuery:      regexp.MustCompile(`q(?:ue)?ry|args|params|parameters|search`),
+	ofOther:         regexp.MustCompile(`forward|xff|agent|^ua$|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
 }
 
 var (
@@ -209,6 +233,9 @@ func (p *Parser) readFields() error {
 	for _, pair := range p.rules.Fields {
 		word, name, ok := strings.Cut(pair, "=")
 		word, name = strings.TrimSpace(word), strings.TrimSpace(name)
+		if name != "" {
+			p.named = append(p.named, namedField{word: word, name: name})
+		}
 		if d := slices.Index(detailWords[:], word); ok && d >= 0 && !p.detailFields[d].given {
 			p.detailFields[d] = some(name)
 			continue
@@ -220,7 +247,7 @@ func (p *Parser) readFields() error {
 		}
 		seen[word] = true
 		if name != "" {
-			p.roleOf[name] = all[0]
+			p.roleOf[name], p.named[len(p.named)-1].role = all[0], all[0]
 			continue
 		}
 		for _, r := range all {
@@ -246,7 +273,11 @@ func (p *Parser) meaningOf(name string) *meaning {
 	} else if p.absent[m.role] {
 		m.role = noRole
 	}
-	m.detail = p.detailOf(name)
+	m.detail, m.detailTier = p.detailOf(name)
+	if last := name[strings.LastIndexByte(name, '.')+1:]; p.pattern != nil && strings.Contains(strings.ReplaceAll(p.rules.Pattern, `\"`, `"`), `"`+last+`"`) {
+		m.signs |= inPattern
+	}
+	m.named = p.namedWhere(func(f namedField) bool { return f.name == name })
 	for i, counter := range p.rules.Counters {
 		if field, _ := unitOf(counter); field == name && !IsMeasure(counter) {
 			m.inWholes = m.inWholes.With(i)

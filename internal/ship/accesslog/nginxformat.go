@@ -241,8 +241,8 @@ func (f *nginxFormat) check() error {
 // readLogFormats takes in Rules.LogFormats.
 func (p *Parser) readLogFormats() error {
 	for _, text := range p.rules.LogFormats {
-		if strings.Contains(text, undecidedHost) {
-			return errors.New("--log-format does not say which field is the host. " + decideHost)
+		if changes := whatToDecide(text); changes != "" {
+			return errors.New("--log-format does not say which field has which role. " + changes)
 		}
 		f := parseNginxFormat(fromFlag, text)
 		if err := f.check(); err != nil {

@@ -45,7 +45,6 @@ func (p *Parser) remembersVarnish() bool {
 func (p *Parser) fork() *Parser {
 	f := p.scout()
 	f.Excerpts, f.Upgraded, f.ByVarnish, f.Redacted, f.unsettled = p.Excerpts, p.Upgraded, p.ByVarnish, p.Redacted, p.unsettled
-	f.CountsOthers, f.CountsPersonal = p.CountsOthers, p.CountsPersonal
 	f.unsettled.backlogs = map[uint32]*backlog{}
 	for outline, b := range p.unsettled.backlogs {
 		f.unsettled.backlogs[outline] = new(*b)
@@ -67,5 +66,6 @@ func (p *Parser) join(start, fork *Parser) bool {
 		p.unsettled.lastClear = p.unsettled.votes
 	}
 	p.Layout, p.lastClear = fork.Layout, cmp.Or(fork.lastClear, p.lastClear)
+	p.noteNamed(fork.namedSeen, fork.unsettled.lacks)
 	return true
 }

@@ -89,6 +89,9 @@ type Parser struct {
 	meanings map[string]*meaning
 	// detailFields has the names that Rules.Fields gives to details.
 	detailFields [details]optional
+	// named has all the fields that it names. namedSeen are those that some line has had, and namedInLine those of the last.
+	named                  []namedField
+	namedSeen, namedInLine namedSet
 
 	unsettled unsettled
 	// lastClear is the last line that counted with no doubt.
@@ -96,6 +99,7 @@ type Parser struct {
 
 	// The rest is reused from line to line.
 	entry      entry
+	timing     timing
 	line       layoutReading
 	combined   combinedLine
 	labelled   labelledLine
@@ -137,6 +141,9 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, layoutReading{}
 			}
 			r.Line, r.End = line, end
+			if r.Kind == Traffic {
+				p.noteNamed(p.namedInLine, p.line.lacks)
+			}
 			// What is left of a torn line shows nothing of a layout that other lines have shown.
 			if isWhole := data[end-1] == '\n' && (end < 2 || data[end-2] != 0); isWhole || p.trait(credits) == 0 {
 				p.vote(text, &r)
@@ -185,15 +192,19 @@ const byteOrderMark = "\uFEFF"
 
 func (p *Parser) parse(line string) Record {
 	p.entry, p.line, p.unsure = entry{times: 1}, layoutReading{}, false
+	p.timing, p.namedInLine = timing{}, 0
 	var r Record
 	err := p.read(line)
+	if err == nil && len(p.named) > 0 {
+		p.checkNamed()
+	}
 	if p.Redacted && strings.IndexByte(line, filler) >= 0 {
 		p.entry.redacted = line
 	}
 	if err == nil {
 		err = p.count(&r)
 	}
-	r.Ended, r.OrEnded = readings(p.entry.ended)
+	r.Ended, r.OrEnded = p.ends()
 	switch err {
 	case nil:
 		r.Kind = Traffic

@@ -3,6 +3,7 @@
 package accesslog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,9 +16,12 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
+// farZone is where the proxies that show their zone run.
+const farZone = "Asia/Kathmandu"
+
 func startCaddy(t *testing.T, c *cachetest.Cache, format string) string {
 	host, port, _ := strings.Cut(c.Address, ":")
-	c.Run("env", "XDG_CONFIG_HOME="+c.Dir, "XDG_DATA_HOME="+c.Dir, launchtest.Need(t, "caddy"), "run", "--adapter", "caddyfile", "--config", c.Write("Caddyfile", `{
+	c.Run("env", "TZ="+farZone, "XDG_CONFIG_HOME="+c.Dir, "XDG_DATA_HOME="+c.Dir, launchtest.Need(t, "caddy"), "run", "--adapter", "caddyfile", "--config", c.Write("Caddyfile", `{
 		admin off
 	}
 	http://:`+port+` {
@@ -32,10 +36,10 @@ func startCaddy(t *testing.T, c *cachetest.Cache, format string) string {
 }
 
 // startHAProxy sends its log to a file as a syslog would. HAProxy itself writes only to sockets and descriptors.
-func startHAProxy(t *testing.T, c *cachetest.Cache) string {
-	c.Run("sh", "-c", `exec "$0" -db -f "$1" >"$2"`, launchtest.Need(t, "haproxy"), c.Write("haproxy.cfg", `
+func startHAProxy(t *testing.T, c *cachetest.Cache, zone, format, more string) string {
+	c.Run("env", "TZ="+zone, "sh", "-c", `exec "$0" -db -f "$1" >"$2"`, launchtest.Need(t, "haproxy"), c.Write("haproxy.cfg", `
 global
-	log stdout format rfc3164 local0
+	log stdout format `+format+` local0
 	nbthread 1
 	maxconn 100
 defaults
@@ -51,6 +55,7 @@ cache all
 frontend web
 	bind ADDRESS
 	capture request header Host len 100
+	`+more+`
 	default_backend origin
 backend origin
 	http-request cache-use all
@@ -99,9 +104,24 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 		host                string
 		hasCache, hasHeader bool // the log tells hits from misses; its sizes include the headers
 	}{
-		"caddy":               {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "") }, host: cachetest.Host},
-		"caddy-console":       {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "format console") }, host: cachetest.Host},
-		"haproxy":             {startHAProxy, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"caddy":         {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "") }, host: cachetest.Host},
+		"caddy-console": {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "format console") }, host: cachetest.Host},
+		"caddy-exponent": {start: func(t *testing.T, c *cachetest.Cache) string {
+			return startCaddy(t, c, "format console {\ntime_format unix_seconds_float\nlevel_format lower\n}")
+		}, host: cachetest.Host},
+		"caddy-iso": {start: func(t *testing.T, c *cachetest.Cache) string {
+			return startCaddy(t, c, "format console {\ntime_format iso8601\n}")
+		}, host: cachetest.Host},
+		"haproxy": {func(t *testing.T, c *cachetest.Cache) string {
+			return startHAProxy(t, c, cmp.Or(os.Getenv("TZ"), ":/etc/localtime"), "rfc3164", "")
+		}, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"haproxy-far": {func(t *testing.T, c *cachetest.Cache) string {
+			return startHAProxy(t, c, farZone, "rfc5424", "capture response header X-Absent len 10")
+		}, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"trafficserver-parent": {func(_ *testing.T, c *cachetest.Cache) string {
+			c.Write("parent.config", `dest_domain=. parent="ORIGIN" parent_is_proxy=false go_direct=false`+"\n")
+			return startTrafficServer(c, "treetop.log")
+		}, Rules{}, cachetest.Host, true, false},
 		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log") }, Rules{}, cachetest.Host, true, false},
 		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log") }, Rules{}, "127.0.0.1", true, true},
 	} {
@@ -140,8 +160,11 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 						return fmt.Errorf("%s was asked for %d times and fetched %d, but has %v in\n%s", path, n, fetched, counts, text)
 					}
 				}
+				if described := describeLayout(t, c.rules, text); strings.HasPrefix(name, "trafficserver") && !strings.Contains(described, "Traffic Server") {
+					return fmt.Errorf("%s is the layout of\n%s", described, text)
+				}
 				for r := range newParser(t, c.rules).Records(text) {
-					if r.Kind == Traffic && (r.Ended.Before(began.Add(-time.Second)) || time.Until(r.Ended) > time.Second) {
+					if r.Kind == Traffic && (r.Ended.Before(began.Add(-time.Second)) || !r.OrEnded.IsZero() || time.Until(r.Ended) > time.Second) {
 						return fmt.Errorf("%s ended at %v", r.Line, r.Ended)
 					}
 				}
@@ -149,4 +172,12 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// describeLayout says how the first line of a log is read.
+func describeLayout(t *testing.T, rules Rules, log []byte) string {
+	p := newParser(t, rules)
+	first, _, _ := strings.Cut(string(log), "\n")
+	countWith(p, first)
+	return p.Describe()
 }

@@ -21,9 +21,18 @@ var (
 
 const longestTime = 64
 
+// hasExponent reports whether text may be a number such as 1.7969e+09, as Go and Java write them.
+func hasExponent(text string) bool {
+	return len(text) > len("1e9") && isDigit(text[0]) && (text[1] == '.' || text[1]|0x20 == 'e') && strings.ContainsAny(text, "eE") && len(text) <= longestTime
+}
+
 // parseTime reads a time as logs write it, or returns zero. One with no zone is in localZone, and any other in UTC.
 func parseTime(text string) time.Time {
 	text = strings.Trim(text, "[]")
+	if hasExponent(text) {
+		n, _ := strconv.ParseFloat(text, 64)
+		text = strconv.FormatFloat(n, 'f', -1, 64)
+	}
 	if whole, fraction, _ := strings.Cut(text, "."); isDigits(whole) {
 		return sinceEpoch(whole, fraction)
 	}
@@ -54,9 +63,19 @@ var (
 func (e *entry) noteTime(text string) {
 	if t := parseTime(text); !t.IsZero() {
 		e.ended = t
-	} else if len(text) > len("1/1/06 0:00:00") && clockTime.MatchString(text) {
+	} else if strings.ContainsAny(text, "0123456789") && !isDuration(text) {
 		e.hasOddTime = true
 	}
+}
+
+// isDuration reports whether text is one, which logs call a time too.
+func isDuration(text string) bool {
+	const day = 86_400_000 // in milliseconds
+	if n, err := strconv.ParseFloat(text, 64); err == nil {
+		return n < day
+	}
+	_, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	return err == nil
 }
 
 // carriedAt returns the time that syslog or a collector has put before a line, or zero.

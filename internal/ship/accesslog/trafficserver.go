@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 )
@@ -9,26 +10,37 @@ import (
 var errBinaryLog = errors.New("the log is in Traffic Server's binary form: give it 'mode: ascii' in logging.yaml, and turn old files into text with traffic_logcat")
 
 // allowForTrafficServer is for a line in Squid's native format, which is Traffic Server's stock one too.
-// That logs when a request began, and never drops a query. Its usual routes are DIRECT and NONE, which
-// Squid has called HIER_DIRECT and HIER_NONE since 3.2. An older Squid shows by padding its durations.
+// That logs when a request began, and never drops a query. Squid shows by a route that only it has, or by
+// giving a duration six columns. A line that shows neither program goes by the other lines.
 func (p *Parser) allowForTrafficServer(route, millis, afterTime string) {
-	isNamed := p.rules.Format == "trafficserver" && !strings.HasPrefix(route, "HIER_")
-	if !isNamed && (route != "DIRECT" && route != "NONE" || p.rules.Format == "squid" || p.padsDurations(millis, afterTime)) {
+	isPadded := !strings.HasPrefix(strings.TrimPrefix(afterTime, " "), millis)
+	isShort, isShown := len(millis) < len("100000"), true
+	switch {
+	case p.rules.Format == "trafficserver" && !strings.HasPrefix(route, "HIER_"):
+	case p.rules.Format == "squid" || isPadded || !slices.Contains(trafficServerRoutes, route):
+		p.setTrait(isUnpadded, 0)
+		p.setTrait(isSquids, 1)
 		return
+	case isShort && (route == "DIRECT" || route == "NONE"): // since 3.2, Squid puts HIER_ before these
+		p.setTrait(isUnpadded, 1)
+		p.setTrait(isSquids, 0)
+	case p.trait(isSquids) != 0:
+		return
+	default:
+		isShown = p.shows(isUnpadded) || isShort
 	}
-	p.line.form = trafficServerForm
-	if lasted, ok := number(millis); ok && !p.entry.ended.IsZero() {
-		p.entry.ended = p.entry.ended.Add(time.Duration(lasted) * time.Millisecond)
+	e := &p.entry
+	lasted, _ := number(millis)
+	ended := e.ended
+	if !ended.IsZero() {
+		ended = ended.Add(time.Duration(lasted) * time.Millisecond)
+	}
+	if isShown {
+		p.line.form, e.ended = trafficServerForm, ended
+	} else {
+		p.timing.other = ended
 	}
 }
 
-// padsDurations reports whether the log gives a duration six columns. One that fills them goes by the other lines.
-func (p *Parser) padsDurations(millis, afterTime string) bool {
-	if !strings.HasPrefix(strings.TrimPrefix(afterTime, " "), millis) {
-		p.setTrait(isUnpadded, 0)
-		return true
-	} else if len(millis) < len("100000") {
-		p.setTrait(isUnpadded, 1)
-	}
-	return !p.shows(isUnpadded)
-}
+// trafficServerRoutes are the routes that Traffic Server logs.
+var trafficServerRoutes = []string{"DIRECT", "NONE", "EMPTY", "PARENT_HIT", "DEFAULT_PARENT", "SIBLING_HIT", "TIMEOUT_DIRECT", "TIMEOUT_PARENT_HIT"}

@@ -50,6 +50,8 @@ func (p *Parser) findSize(c *combinedLine) error {
 		p.takeSize()
 	case numbers > 1, numbers == 1 && 0 <= dash && dash < c.size: // Apache's size is a dash if it is 0
 		p.doubtField(sizeRole, marked)
+	case numbers == 0 && dash >= 0 && c.agent > end && slices.ContainsFunc(c.fields[end:c.agent], field.isNumber): // the dash may be Envoy's flags
+		p.doubtField(sizeRole, marked)
 	case c.size >= 0:
 		e.size = some(c.fields[c.size].text)
 		if labelled.given && (labelled.place == 0 || labelled.isCalled("bytes") || labelled.isCalled("size")) {
@@ -57,7 +59,7 @@ func (p *Parser) findSize(c *combinedLine) error {
 		}
 	default:
 		for i := end; i < len(c.fields) && c.size < 0; i++ {
-			if c.fields[i].bare() && isDigits(c.fields[i].text) {
+			if c.fields[i].isNumber() {
 				c.size = i
 				p.doubtField(sizeRole, marked)
 			}
