@@ -9,20 +9,14 @@ import (
 )
 
 // TellUnnamed returns u as it travels, which is in no bytes if the branch has counted everything.
-func TellUnnamed(u item.Unnamed) []byte {
-	told := make([]byte, len(u))
-	for counter, level := range u {
-		told[counter] = byte(level)
-	}
-	return bytes.TrimRight(told, "\x00")
-}
+func TellUnnamed(u item.Unnamed) []byte { return bytes.TrimRight(u[:], "\x00") }
 
 func readUnnamed(told []byte) (u item.Unnamed, err error) {
-	for counter, level := range told {
-		if counter >= len(u) || level >= item.Levels && (item.Level(level) < item.NotCounted || counter >= item.MaxCounters) {
+	for i, b := range told {
+		if i >= len(u) || b >= item.Levels && (item.Reason(b) < item.NotCounted || i >= item.MaxCounters) {
 			return u, errMalformed
 		}
-		u[counter] = item.Level(level)
+		u[i] = b
 	}
 	return u, nil
 }

@@ -29,6 +29,8 @@ type loss struct {
 	Late bool `json:"late,omitempty"`
 	// Replayed means that it was not written off, so only a replay can have ended it.
 	Replayed bool `json:"replayed,omitempty"`
+	// Mendable means that it includes no loss that was written off, here or on another disk. Formats before 11 never say so.
+	Mendable bool `json:"mendable,omitempty"`
 	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
 	LinesFrom int64 `json:"lines_from,omitempty"`
 	// LinesOf says, while it is Ongoing, which debt LinesFrom is for. What no replay can undo is under "". It is replaced and never changed.
@@ -46,17 +48,20 @@ func (l *Manifest) lose(fromSeq uint64) {
 		l.Losses[n-1].FromSeq, l.Losses[n-1].Late = min(l.Losses[n-1].FromSeq, fromSeq), false
 		return
 	}
+	last, had := *l.LastLoss(), len(l.Losses)
 	l.dropBareLoss() // the new one covers it, and may yet be written off
+	mendable := len(l.Losses) == had || last.Mendable
 	l.LossCount++
 	if len(l.Losses) >= MaxLosses {
 		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
+		l.Losses[1].Mendable = l.Losses[0].IsMended() && l.Losses[1].IsMended()
 		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
 		l.Losses[1].LinesFrom = earlierOf(l.Losses[0].LinesFrom, l.Losses[1].LinesFrom)
 		l.Losses[1].Moved = l.Losses[0].Moved.Join(l.Losses[1].Moved)
 		l.Losses[1].Older = false // no loss is earlier now
 		l.Losses = l.Losses[1:]
 	}
-	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
+	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true, Mendable: mendable})
 }
 
 // settle ends the ongoing loss once nothing is missing.
@@ -180,12 +185,16 @@ func (p Progress) lastLineAfter(h BatchHeader) int64 {
 	return max(last, 1)
 }
 
+// isReplay reports whether a batch that has yet to apply has the number of a lost one.
+func (l *Manifest) isReplay(h BatchHeader) bool {
+	return h.Number <= max(l.Owed[h.Producer], l.WrittenOff[h.Producer]) && repair.Replayable(h.Producer)
+}
+
 // noteMoved records a batch that is being applied, if it may be a replay that counts at another time than its own.
 func (l *Manifest) noteMoved(h BatchHeader) {
-	repeats := h.Number <= max(l.Owed[h.Producer], l.WrittenOff[h.Producer]) && repair.Replayable(h.Producer)
 	// A log's batch that is not placed at its arrival has its own time, or is recorded as misplaced.
 	timed := h.Placement != nil && h.Placement.StartLate > 0
-	if repeats && !timed && h.Digests != (Digests{}) {
+	if l.isReplay(h) && !timed && h.Digests != (Digests{}) {
 		lost := l.LastLoss()
 		lost.Moved = lost.Moved.Join(item.Span{h.Seq, h.Seq})
 		lost.Older = lost.Older || h.Number <= l.WrittenOff[h.Producer] && len(l.Losses) > 1
@@ -212,6 +221,27 @@ func (l *Manifest) PlacedAfter(edge, seq uint64) bool {
 // IsReplayed reports whether a loss has not been written off.
 func (l *Manifest) IsReplayed(lost loss) bool {
 	return lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
+}
+
+// IsMended reports whether every batch of a loss has surely been replayed.
+func (lost loss) IsMended() bool { return lost.Replayed && lost.Mendable && !lost.Ongoing }
+
+// doubtReplays records that another disk has written off batches, which any loss so far may include.
+func (l *Manifest) doubtReplays() {
+	for i := range l.Losses {
+		l.Losses[i].Mendable = false
+	}
+}
+
+// KeptItsTimes reports whether a loss can have been replayed only by batches of logs, each placed at the time of its lines.
+// Moved alone does not show that, since it lacks a replay that came before the loss was known.
+func (l *Manifest) KeptItsTimes(lost loss) bool {
+	for producer, last := range l.Producers {
+		if last.Seq > lost.FromSeq && last.LastLine == 0 && repair.Replayable(producer) {
+			return false
+		}
+	}
+	return lost.Moved == item.Span{}
 }
 
 // PeriodOf returns the seconds that the batches of a loss which has ended can be from.
@@ -274,6 +304,7 @@ func (l *Manifest) endLoss(at int64) {
 	if n > 1 && l.Losses[n-2].To == lost.To && l.IsReplayed(l.Losses[n-2]) { // they are one loss
 		same := &l.Losses[n-2]
 		same.FromSeq, same.Moved = min(same.FromSeq, lost.FromSeq), same.Moved.Join(lost.Moved)
+		same.Mendable = same.Mendable && lost.IsMended()
 		l.Losses = l.Losses[:n-1]
 	}
 }
