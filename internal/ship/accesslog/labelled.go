@@ -166,6 +166,8 @@ func (l *labelledLine) noteUnknown(m *meaning, text string) {
 	case m.signs&ofVisitor != 0:
 	case m.signs&ofOther == 0 && looksLikeQuery(m, text):
 		r = queryRole
+	case m.signs&(ofOther|ofSource|ofReply) == 0 && strings.HasPrefix(text, "/"):
+		r = urlRole
 	case len(text) < len("200") || len(text) > longestHost:
 	case isStatus(text) && isKnownStatus(text):
 		r = statusRole
@@ -210,6 +212,9 @@ func (p *Parser) readLabelled() error {
 	if e.key == "" && (e.url == "" || l.isWrapper(e.url)) {
 		return p.readWithoutURL()
 	} else if e.key == "" && l.isMessage() {
+		if isCacheWord(found[cacheRole].text) && strings.EqualFold(found[levelRole].text, "info") {
+			return errNoStatus // it may be the request's only line
+		}
 		return errNoTraffic
 	}
 	if e.key != "" {
@@ -315,9 +320,12 @@ func (p *Parser) readWithoutURL() error {
 func (p *Parser) readRefused() error {
 	l, e := &p.labelled, &p.entry
 	found := &l.found
-	isOfRequest := found[sizeRole].given || found[targetRole].given || found[urlRole].given || found[requestRole].given
-	if !isOfRequest && (found[messageRole].given || found[levelRole].given) || l.isMessage() {
+	hasURLField := found[targetRole].given || found[urlRole].given || found[requestRole].given || found[pathRole].given && e.url == ""
+	if !hasURLField && !found[sizeRole].given && (found[messageRole].given || found[levelRole].given) || l.isMessage() {
 		return errNoTraffic
+	} else if other := l.suspects[urlRole]; other != nil && !hasURLField && p.namedWhere(func(f namedField) bool { return f.role == urlRole }) == 0 {
+		p.doubtName(urlRole, marked, other, nil)
+		return errNoURL
 	}
 	e.url, e.status = "", found[statusRole].optional
 	p.timing.isCaddys = l.isCaddys()

@@ -205,6 +205,8 @@ func TestALabelledLineOfARequestIsNeverDropped(t *testing.T) {
 		`{"DownstreamContentSize":10,"RequestMethod":"GET","RequestPath":"/a","level":"info","msg":""}`: "/a [1 ?]",
 		`{"RequestMethod":"GET","RequestPath":"/a","level":"info","msg":""}`:                            "/a [1 ?]",
 		`{"level":"info","msg":"served","method":"GET","path":"/a","bytes":10}`:                         "/a [1 ?]",
+		`{"level":"info","msg":"served","url":"/a","cache":"HIT"}`:                                      "bad",
+		`{"thing":"/a","status":404}`:                                                                   "bad",
 		`{"level":"info","msg":"started","method":"GET","path":"/a"}`:                                   "ignored",
 	} {
 		if got := parse(t, Rules{Counters: []string{"requests", "errors_4xx"}}, line); got != want {

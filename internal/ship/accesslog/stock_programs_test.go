@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -65,9 +66,17 @@ backend origin
 	return "access.log"
 }
 
-func startTrafficServer(c *cachetest.Cache, log string) string {
+func startTrafficServer(c *cachetest.Cache, log string, hasParent bool) string {
 	host, port, _ := strings.Cut(c.Address, ":")
-	c.Write("records.config", `
+	origin, settings := "ORIGIN", ""
+	if hasParent { // Traffic Server asks no parent for a URL of this machine
+		c.Write("parent.config", `dest_domain=. parent="ORIGIN" parent_is_proxy=false go_direct=false`+"\n")
+		origin, settings = "shop.example", `
+CONFIG proxy.config.http.parent_proxy.self_detect INT 0
+CONFIG proxy.config.http.uncacheable_requests_bypass_parent INT 0
+CONFIG proxy.config.http.no_dns_just_forward_to_parent INT 1`
+	}
+	c.Write("records.config", settings+`
 CONFIG proxy.config.http.server_ports STRING `+port+`:ip-in=`+host+`
 CONFIG proxy.config.admin.user_id STRING #-1
 CONFIG proxy.config.log.max_secs_per_buffer INT 1
@@ -81,7 +90,7 @@ CONFIG proxy.config.dns.resolv_conf STRING NULL
 CONFIG proxy.config.crash_log_helper STRING NULL
 `)
 	c.Write("storage.config", "DIR 128M\n")
-	c.Write("remap.config", "map http://shop.example/ http://ORIGIN/\n")
+	c.Write("remap.config", "map http://shop.example/ http://"+origin+"/\n")
 	c.Write("ip_allow.yaml", "ip_allow: [{apply: in, ip_addrs: 127.0.0.0/8, action: allow, methods: ALL}]\n")
 	// The stock format is that of the package's own file.
 	stock := `{name: stock, format: '%<cqtq> %<ttms> %<chi> %<crc>/%<pssc> %<psql> %<cqhm> %<cquc> %<caun> %<phr>/%<shn> %<psct>'}`
@@ -119,11 +128,10 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 			return startHAProxy(t, c, farZone, "rfc5424", "capture response header X-Absent len 10")
 		}, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
 		"trafficserver-parent": {func(_ *testing.T, c *cachetest.Cache) string {
-			c.Write("parent.config", `dest_domain=. parent="ORIGIN" parent_is_proxy=false go_direct=false`+"\n")
-			return startTrafficServer(c, "treetop.log")
+			return startTrafficServer(c, "treetop.log", true)
 		}, Rules{}, cachetest.Host, true, false},
-		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log") }, Rules{}, cachetest.Host, true, false},
-		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log") }, Rules{}, "127.0.0.1", true, true},
+		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log", false) }, Rules{}, cachetest.Host, true, false},
+		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log", false) }, Rules{}, "127.0.0.1", true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -160,6 +168,9 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 						return fmt.Errorf("%s was asked for %d times and fetched %d, but has %v in\n%s", path, n, fetched, counts, text)
 					}
 				}
+				if name == "trafficserver-parent" && !strings.Contains(string(text), " PARENT_HIT/") {
+					return fmt.Errorf("no request went to the parent in\n%s", text)
+				}
 				if described := describeLayout(t, c.rules, text); strings.HasPrefix(name, "trafficserver") && !strings.Contains(described, "Traffic Server") {
 					return fmt.Errorf("%s is the layout of\n%s", described, text)
 				}
@@ -174,10 +185,9 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 	}
 }
 
-// describeLayout says how the first line of a log is read.
+// describeLayout says how the line of the request that was not cached is read, alone.
 func describeLayout(t *testing.T, rules Rules, log []byte) string {
 	p := newParser(t, rules)
-	first, _, _ := strings.Cut(string(log), "\n")
-	countWith(p, first)
+	countWith(p, string(regexp.MustCompile(`.*/private/.*`).Find(log)))
 	return p.Describe()
 }

@@ -351,7 +351,7 @@ func (im *importer) sendRun(ctx context.Context, r importRun) error {
 	return cmp.Or(im.awaitSent(), err)
 }
 
-var errChanged = errors.New("an import of these files has been made with other contents or other flags, or under other settings of the fleet")
+var errChanged = errors.New("an import of these files has been made with other contents or other flags, under other settings of the fleet, or by a release that read some lines differently")
 
 func (im *importer) open() {
 	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...).InZones(im.zones), 0, 0, 0
