@@ -138,3 +138,7 @@ func (p *Parser) settleCaddysZone(local, utc time.Time) {
 		t.other = utc
 	}
 }
+
+func (l *labelledLine) isCaddys() bool {
+	return l.signs&ofCaddy != 0 || strings.HasPrefix(l.found[loggerRole].text, caddyAccessLogger)
+}

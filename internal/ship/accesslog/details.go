@@ -149,11 +149,12 @@ func wholeDetail(d detail, line string, fields []field) (text string, ok bool) {
 // offerField offers the first of some fields, which has a label and a value.
 func (p *Parser) offerField(m *meaning, text, line string, fields []field) {
 	if m.detail > 0 && m.role == noRole && !fields[0].quoted {
-		var ok bool
-		if text, ok = wholeDetail(m.detail-1, line, fields); !ok {
+		whole, ok := wholeDetail(m.detail-1, line, fields)
+		if !ok {
 			p.namedInLine |= m.named
 			return
 		}
+		text = whole
 	}
 	p.offer(m, text)
 }
