@@ -3,10 +3,12 @@
 package accesslog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +17,12 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
+// farZone is where the proxies that show their zone run.
+const farZone = "Asia/Kathmandu"
+
 func startCaddy(t *testing.T, c *cachetest.Cache, format string) string {
 	host, port, _ := strings.Cut(c.Address, ":")
-	c.Run("env", "XDG_CONFIG_HOME="+c.Dir, "XDG_DATA_HOME="+c.Dir, launchtest.Need(t, "caddy"), "run", "--adapter", "caddyfile", "--config", c.Write("Caddyfile", `{
+	c.Run("env", "TZ="+farZone, "XDG_CONFIG_HOME="+c.Dir, "XDG_DATA_HOME="+c.Dir, launchtest.Need(t, "caddy"), "run", "--adapter", "caddyfile", "--config", c.Write("Caddyfile", `{
 		admin off
 	}
 	http://:`+port+` {
@@ -32,10 +37,10 @@ func startCaddy(t *testing.T, c *cachetest.Cache, format string) string {
 }
 
 // startHAProxy sends its log to a file as a syslog would. HAProxy itself writes only to sockets and descriptors.
-func startHAProxy(t *testing.T, c *cachetest.Cache) string {
-	c.Run("sh", "-c", `exec "$0" -db -f "$1" >"$2"`, launchtest.Need(t, "haproxy"), c.Write("haproxy.cfg", `
+func startHAProxy(t *testing.T, c *cachetest.Cache, zone, format, more string) string {
+	c.Run("env", "TZ="+zone, "sh", "-c", `exec "$0" -db -f "$1" >"$2"`, launchtest.Need(t, "haproxy"), c.Write("haproxy.cfg", `
 global
-	log stdout format rfc3164 local0
+	log stdout format `+format+` local0
 	nbthread 1
 	maxconn 100
 defaults
@@ -51,6 +56,7 @@ cache all
 frontend web
 	bind ADDRESS
 	capture request header Host len 100
+	`+more+`
 	default_backend origin
 backend origin
 	http-request cache-use all
@@ -60,9 +66,17 @@ backend origin
 	return "access.log"
 }
 
-func startTrafficServer(c *cachetest.Cache, log string) string {
+func startTrafficServer(c *cachetest.Cache, log string, hasParent bool) string {
 	host, port, _ := strings.Cut(c.Address, ":")
-	c.Write("records.config", `
+	origin, settings := "ORIGIN", ""
+	if hasParent { // Traffic Server asks no parent for a URL of this machine
+		c.Write("parent.config", `dest_domain=. parent="ORIGIN" parent_is_proxy=false go_direct=false`+"\n")
+		origin, settings = "shop.example", `
+CONFIG proxy.config.http.parent_proxy.self_detect INT 0
+CONFIG proxy.config.http.uncacheable_requests_bypass_parent INT 0
+CONFIG proxy.config.http.no_dns_just_forward_to_parent INT 1`
+	}
+	c.Write("records.config", settings+`
 CONFIG proxy.config.http.server_ports STRING `+port+`:ip-in=`+host+`
 CONFIG proxy.config.admin.user_id STRING #-1
 CONFIG proxy.config.log.max_secs_per_buffer INT 1
@@ -76,7 +90,7 @@ CONFIG proxy.config.dns.resolv_conf STRING NULL
 CONFIG proxy.config.crash_log_helper STRING NULL
 `)
 	c.Write("storage.config", "DIR 128M\n")
-	c.Write("remap.config", "map http://shop.example/ http://ORIGIN/\n")
+	c.Write("remap.config", "map http://shop.example/ http://"+origin+"/\n")
 	c.Write("ip_allow.yaml", "ip_allow: [{apply: in, ip_addrs: 127.0.0.0/8, action: allow, methods: ALL}]\n")
 	// The stock format is that of the package's own file.
 	stock := `{name: stock, format: '%<cqtq> %<ttms> %<chi> %<crc>/%<pssc> %<psql> %<cqhm> %<cquc> %<caun> %<phr>/%<shn> %<psct>'}`
@@ -99,11 +113,25 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 		host                string
 		hasCache, hasHeader bool // the log tells hits from misses; its sizes include the headers
 	}{
-		"caddy":               {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "") }, host: cachetest.Host},
-		"caddy-console":       {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "format console") }, host: cachetest.Host},
-		"haproxy":             {startHAProxy, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
-		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log") }, Rules{}, cachetest.Host, true, false},
-		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log") }, Rules{}, "127.0.0.1", true, true},
+		"caddy":         {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "") }, host: cachetest.Host},
+		"caddy-console": {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "format console") }, host: cachetest.Host},
+		"caddy-exponent": {start: func(t *testing.T, c *cachetest.Cache) string {
+			return startCaddy(t, c, "format console {\ntime_format unix_seconds_float\nlevel_format lower\n}")
+		}, host: cachetest.Host},
+		"caddy-iso": {start: func(t *testing.T, c *cachetest.Cache) string {
+			return startCaddy(t, c, "format console {\ntime_format iso8601\n}")
+		}, host: cachetest.Host},
+		"haproxy": {func(t *testing.T, c *cachetest.Cache) string {
+			return startHAProxy(t, c, cmp.Or(os.Getenv("TZ"), ":/etc/localtime"), "rfc3164", "")
+		}, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"haproxy-far": {func(t *testing.T, c *cachetest.Cache) string {
+			return startHAProxy(t, c, farZone, "rfc5424", "capture response header X-Absent len 10")
+		}, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"trafficserver-parent": {func(_ *testing.T, c *cachetest.Cache) string {
+			return startTrafficServer(c, "treetop.log", true)
+		}, Rules{}, cachetest.Host, true, false},
+		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log", false) }, Rules{}, cachetest.Host, true, false},
+		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log", false) }, Rules{}, "127.0.0.1", true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,8 +168,14 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 						return fmt.Errorf("%s was asked for %d times and fetched %d, but has %v in\n%s", path, n, fetched, counts, text)
 					}
 				}
+				if name == "trafficserver-parent" && !strings.Contains(string(text), " PARENT_HIT/") {
+					return fmt.Errorf("no request went to the parent in\n%s", text)
+				}
+				if described := describeLayout(t, c.rules, text); strings.HasPrefix(name, "trafficserver") && !strings.Contains(described, "Traffic Server") {
+					return fmt.Errorf("%s is the layout of\n%s", described, text)
+				}
 				for r := range newParser(t, c.rules).Records(text) {
-					if r.Kind == Traffic && (r.Ended.Before(began.Add(-time.Second)) || time.Until(r.Ended) > time.Second) {
+					if r.Kind == Traffic && (r.Ended.Before(began.Add(-time.Second)) || !r.OrEnded.IsZero() || time.Until(r.Ended) > time.Second) {
 						return fmt.Errorf("%s ended at %v", r.Line, r.Ended)
 					}
 				}
@@ -149,4 +183,11 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// describeLayout says how the line of the request that was not cached is read, alone.
+func describeLayout(t *testing.T, rules Rules, log []byte) string {
+	p := newParser(t, rules)
+	countWith(p, string(regexp.MustCompile(`.*/private/.*`).Find(log)))
+	return p.Describe()
 }
