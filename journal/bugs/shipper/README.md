@@ -321,3 +321,8 @@
 | [4355](4355-a-refusal-did-not-reach-the-branch.md) | A refused shipper left no mark |
 | [4356](4356-time-before-a-logs-first-line-was-exact.md) | The time before a log's first line was exact and empty |
 | [4357](4357-a-cut-at-a-files-end-was-unseen.md) | A line that a full disk cut at a file's end counted |
+| [4400](4400-the-first-field-gave-a-detail.md) | The first likely field gave the origin, type, client and agent |
+| [4401](4401-lines-counted-in-the-wrong-hour.md) | Lines counted in the wrong hour |
+| [4402](4402-named-formats-were-read-loosely.md) | The formats of HAProxy and Caddy were read loosely |
+| [4403](4403-flags-were-not-held-to.md) | A flag gave wrong counts |
+| [4404](4404-labelled-lines-were-dropped-or-merged.md) | Labelled lines were dropped, or merged under a machine's name |

@@ -43,3 +43,4 @@
 | [3791](3791-records-over-http.md) | A shipper takes records over HTTP | |
 | [3830](3830-a-package-for-each-cache.md) | A package for each cache; why the follower has none; names, and dead code | |
 | [4165](4165-origins-count-their-own-requests.md) | Origins count their own requests |  |
+| [4410](4410-what-a-line-cannot-show.md) | What a line cannot show |  |
