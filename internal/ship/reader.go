@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/window"
@@ -483,15 +485,27 @@ func (r *reader) note(t LineCounts) {
 	}
 	if t.Bad > 0 {
 		r.total.WhyBad = t.WhyBad
-		sample := []byte(t.FirstBad)
-		r.parser.Redact(sample)
-		r.warn("skipped lines that could not be understood", "bad_lines", r.total.Bad, "good_lines", r.total.Counted, "why", t.WhyBad, "sample", string(sample))
+		r.warn("skipped lines that could not be understood", "bad_lines", r.total.Bad, "good_lines", r.total.Counted, "why", t.WhyBad, "sample", shapeOf(t.FirstBad))
 	}
 	if len(t.Uncounted) > len(r.total.Uncounted) {
 		r.total.Uncounted = t.Uncounted
 		r.Logger.Warn("some lines say nothing of these counters, so answers will say that they are not counted; see 'treetop ship --help'",
 			"counters", t.Uncounted, "why", t.WhyUncounted)
 	}
+}
+
+// shapeOf returns a line with an x for each letter and a 0 for each digit. One that was not understood
+// may have an address or a secret anywhere, which must not reach the shipper's own log.
+func shapeOf(line string) string {
+	return strings.Map(func(c rune) rune {
+		switch {
+		case unicode.IsDigit(c):
+			return '0'
+		case unicode.IsLetter(c):
+			return 'x'
+		}
+		return c
+	}, line)
 }
 
 // timeOf returns the zero time for 0.

@@ -285,12 +285,12 @@ func TestADroppedParameterIsInNoSampleAndNoWaitingLine(t *testing.T) {
 		w := receivingWorld(t)
 		w.config.Rules.DropParams = []string{"token"}
 		w.restartReceiver()
-		w.post(requestOf(w.lines("/a", 1)+`{"url":"/torn?token=secret`+"\n"+w.lines("/a", 1), 0))
+		w.post(requestOf(w.lines("/a", 1)+`{"client":"198.51.100.77","url":"/torn?token=secret`+"\n"+w.lines("/a", 1), 0))
 		reply := w.send(requestOf(strings.Repeat(`{"url":"/a?token\u003dsecret","status":200,"bytes":1,"cache":"HIT","front":"shop.example"}`+"\n", 30), 3))
 		w.expectError(w.read(), "--fields host=front")
 		w.expectError(<-reply, "send them again")
 		w.expectNotInOutbox("secret")
-		if all := w.said.String(); strings.Contains(all, "secret") || !strings.Contains(all, "/torn") {
+		if all := w.said.String(); strings.Contains(all, "secret") || strings.Contains(all, "198.51") || !strings.Contains(all, "/xxxx?xxxxx=") {
 			t.Errorf("the shipper has written %q", all)
 		}
 	})

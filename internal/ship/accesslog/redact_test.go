@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -108,6 +109,129 @@ func TestARedactedLineCountsAsItWouldHaveOrIsMarked(t *testing.T) {
 		want, _ := countsOf(t, now, line, false)
 		if got, marked := countsOf(t, now, stored, true); !slices.Equal(got, want) && !marked[0] {
 			t.Fatalf("%q was stored as %q, and by %+v counts %v and not %v", line, stored, now, got, want)
+		}
+	}
+}
+
+// The rest is how those releases wrote the lines.
+
+// These are how some programs write the two signs in JSON.
+const jsonAmpersand, jsonEquals = `\u0026`, `\u003d`
+
+// mayPartFields has the bytes that a query can have, but that a format may also put between fields.
+var mayPartFields = newByteSet(",;:|'#^`()[]{}<>")
+
+// Redact overwrites, in place, the value of each parameter that the rules drop.
+func (p *Parser) Redact(lines []byte) {
+	if !p.rules.SettlesQueries() {
+		return
+	}
+	for from := 0; from < len(lines); from++ {
+		end := from
+		for end < len(lines) && lines[end] > ' ' && lines[end] != '"' && !endsWord(lines[end:]) {
+			end++
+		}
+		word, rest := lines[from:end], lines[end:]
+		if bytes.ContainsAny(word, "?=") {
+			isQuoted := from > 0 && lines[from-1] == '"' && bytes.HasPrefix(bytes.TrimPrefix(rest, []byte{'\\'}), []byte{'"'})
+			p.redactWord(word, isQuoted, (isQuoted || bytes.HasPrefix(rest, []byte(" HTTP/"))) && isTarget(string(word)))
+		}
+		from = end
+		if from+1 < len(lines) && lines[from] == '\\' {
+			from++
+		}
+	}
+}
+
+// endsWord reports whether text starts with the escape of a quotation mark, a blank or a backslash.
+func endsWord(text []byte) bool {
+	return text[0] == '\\' && (len(text) == 1 || strings.IndexByte(`"nrt\`, text[1]) >= 0)
+}
+
+// redactWord is for text with no blank or quotation mark. Unless it isURL, it may be several fields.
+func (p *Parser) redactWord(word []byte, isQuoted, isURL bool) {
+	inQuery, isLabelled, mayRestart := false, isQuoted, true
+	for at := 0; at < len(word); {
+		// A piece ends at the next byte that can start a parameter or a field.
+		end := at
+		for end < len(word) && ampersandAt(word[end:]) == 0 && (word[end] != '?' || !mayRestart) && (isURL || !mayPartFields[word[end]]) {
+			end++
+		}
+		piece := word[at:end]
+		if inQuery && (word[at-1] == '?' || word[at-1] == '&' || bytes.HasSuffix(word[:at], []byte(jsonAmpersand))) {
+			p.redactParameter(piece)
+		} else if !isURL && p.redactField(piece, isLabelled, ampersandAt(word[end:]) > 0) {
+			inQuery = true
+		}
+		if end == len(word) {
+			return
+		}
+		switch word[end] {
+		case '?':
+			inQuery, mayRestart = true, false
+		case ',', ';', '|':
+			mayRestart = true
+		}
+		isLabelled, at = word[end] == ':', end+max(1, ampersandAt(word[end:]))
+	}
+}
+
+// ampersandAt returns the length of an ampersand that starts a text, or 0.
+func ampersandAt(text []byte) int {
+	if len(text) > 0 && text[0] == '&' {
+		return 1
+	} else if bytes.HasPrefix(text, []byte(jsonAmpersand)) {
+		return len(jsonAmpersand)
+	}
+	return 0
+}
+
+// redactField is for text that follows no question mark, and reports whether it starts a query in a
+// field of its own. A lone NAME=VALUE may as well be a labelled field, so it stays if it could have
+// a role. Where the rules do not name it, it also stays unless it has a label or quotation marks.
+func (p *Parser) redactField(text []byte, isLabelled, goesOn bool) (isQuery bool) {
+	label, value, ok := strings.Cut(string(text), "=")
+	if !ok || strings.HasPrefix(label, "/") {
+		return goesOn && !isTarget(label) // a path may have an ampersand
+	}
+	isNamed, m := matchesParam(p.rules.DropParams, label), p.meaningOf(label)
+	hasRole := m.role != noRole && !isLabelled || m.counter > 0
+	switch {
+	case hasRole && isTarget(value):
+		return false
+	case !isNamed && !isLabelled && (m.role == queryRole || strings.Contains(strings.TrimRight(value, "="), "=")):
+		return p.redactField(text[len(label)+1:], true, goesOn)
+	case goesOn:
+	case hasRole, !isNamed && !isLabelled:
+		return false
+	case isDecimal(value), isTarget(value), isCacheWord(value), isTime(field{text: value}), isDomain(value) && value == strings.ToLower(value):
+		return false
+	}
+	p.redactParameter(text)
+	return true
+}
+
+// redactParameter overwrites a parameter's value if the rules drop it. Escapes stay, for their readers.
+func (p *Parser) redactParameter(parameter []byte) {
+	name, value, hasValue := bytes.Cut(parameter, []byte{'='})
+	if at := bytes.Index(name, []byte(jsonEquals)); at >= 0 {
+		name, value, hasValue = name[:at], parameter[at+len(jsonEquals):], true
+	}
+	if !hasValue && p.rules.DropQuery {
+		value = name
+	} else if !p.rules.DropQuery && !p.rules.dropsParam(respell(string(name))) {
+		return
+	}
+	for i := 0; i < len(value); i++ {
+		switch {
+		case value[i] != '\\':
+			value[i] = filler
+		case bytes.HasPrefix(value[i:], []byte(`\x`)):
+			i += len("xFF")
+		case bytes.HasPrefix(value[i:], []byte(`\u`)):
+			i += len("uFFFF")
+		default:
+			i++
 		}
 	}
 }
