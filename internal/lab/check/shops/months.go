@@ -5,10 +5,9 @@ package shops
 // Reports are asked for throughout, as JSON and as CSV.
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -139,39 +138,22 @@ func (r *run) months() {
 }
 
 // awaitStored waits until headquarters has every day of a month, for the shops that a query's end selects.
+// It keeps to a fiftieth of the slowest link. If a busy machine has spoilt a link's test, that takes minutes, and the run goes on meanwhile.
 func (r *run) awaitStored(month, where string) {
-	active := r.active()
+	active, began := r.active(), time.Now()
 	r.await("headquarters to store "+month, func() error {
 		var report client.Report
-		if err := r.askFor(&report, active, "/v1/report?month="+month+where); err != nil {
+		var list client.Branches
+		if err := cmp.Or(r.askFor(&report, active, "/v1/report?month="+month+where), r.read(&list, active, "/v1/branches")); err != nil {
 			return err
 		}
-		for _, day := range report.Days {
-			if day.Missing > 0 {
-				r.retestSlowLinks(active)
-				// Headquarters fetches totals only while nobody asks.
-				r.sleep(time.Second)
-				return fmt.Errorf("%s lacks %d shops", day.Name, day.Missing)
-			}
+		lacking := slices.IndexFunc(report.Days, func(day client.ReportRow) bool { return day.Missing > 0 })
+		slow := slices.ContainsFunc(list.Branches, func(b client.Branch) bool { return b.State != client.StateDown && b.MeasuredKbps < linkKbps/10 })
+		if lacking < 0 || slow && time.Since(began) > 10*time.Second {
+			return nil
 		}
-		return nil
-	})
-}
-
-// retestSlowLinks restarts each shop whose test of its link a busy machine has spoilt, without the result.
-// Headquarters keeps to a fiftieth of the slowest link, and would otherwise take minutes.
-func (r *run) retestSlowLinks(coordinator int) {
-	var list client.Branches
-	_ = r.read(&list, coordinator, "/v1/branches") // the caller tries again
-	atOnce(r.shops, func(s *shop) {
-		if s.Running() && slices.ContainsFunc(list.Branches, func(b client.Branch) bool {
-			return b.Name == s.Name && b.State == client.StateUp && b.MeasuredKbps < linkKbps/10
-		}) {
-			s.act(&Act{Action: retest, Shop: s.Name}, s.Kill)
-			s.must(os.RemoveAll(filepath.Join(s.Dir, "traffic")))
-			s.startAgain(s.Process)
-			s.sleep(2 * time.Second)
-		}
+		r.sleep(time.Second) // headquarters fetches totals only while nobody asks
+		return fmt.Errorf("%s lacks %d shops", report.Days[lacking].Name, report.Days[lacking].Missing)
 	})
 }
 

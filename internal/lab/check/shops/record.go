@@ -72,7 +72,6 @@ const (
 	loseDisk   Action = "lost disk"
 	acceptLoss Action = "accept-loss"
 	switchOff  Action = "switch off"
-	retest     Action = "new test of a link"
 	// stop is a gentle one, of a shop or else of a coordinator. Failure is set unless it exited with 0.
 	stop    Action = "stop"
 	kill    Action = "kill"
