@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -48,12 +49,13 @@ func TestAFileOfTheFirstFormatOpensWhole(t *testing.T) {
 	}
 }
 
+//test:heavy
 func TestDamageToAFileOfTheFirstFormatCostsOnlyTheRecordsThatItHits(t *testing.T) {
 	const periods, pageBytes = 1 + 31 + 24, 4096
 	sound, path, random := readFile(t, firstFormat), filepath.Join(t.TempDir(), "copy"), rand.New(rand.NewPCG(tier.Seed(t), 1))
 	for page := 0; page < len(sound); page += pageBytes {
 		// Page numbers, counts and offsets are at the start of a page.
-		for range 10 {
+		for range tier.Size(2, 10) {
 			damaged, at := bytes.Clone(sound), page+random.IntN(64)
 			damaged[at] ^= 1 << random.IntN(8)
 			b, err := readBackup(t, path, damaged)
@@ -89,5 +91,20 @@ func TestANewBackupInheritsFromOneOfTheFirstFormatAndTheOtherWayRound(t *testing
 		if !restore(t, restored, saved.Bytes()) || len(get(t, restored, december).Entries) != 4 {
 			t.Errorf("got %+v", get(t, restored, december))
 		}
+	}
+}
+
+func TestAnEntryOfTheFirstFormatIsNotWholeIfALaterOneShowsThatItLacksBatches(t *testing.T) {
+	if knownbug.Open(t, 4060, "it passes for whole") {
+		return
+	}
+	s, stale, later := newStore(t.TempDir()), entry(1, 9, 0, 0), entry(40, 500, 0, 7)
+	stale.Revision, later.Revision, later.Seq = 0, 0, 501
+	add(t, s, december, stale)
+	add(t, s, PeriodOf(utc, Month, december.Until), later)
+	sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss)
+	must(t, err)
+	if sums["a"].Whole == december.Until-december.Since {
+		t.Error("it passes for whole")
 	}
 }
