@@ -84,7 +84,7 @@ func (svc *Service) askTotals(ctx context.Context, branches *Request, p totals.P
 		if m.Gap || m.Full {
 			flaws[m.Branch] = totals.Gap
 		}
-		if m.Detail == answer.DetailAwaited {
+		if strings.HasPrefix(m.Detail, answer.DetailAwaited) { // what its shippers have said may follow
 			flaws[m.Branch] |= totals.Unfinished
 		}
 	}
