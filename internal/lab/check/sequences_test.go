@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -19,10 +17,8 @@ import (
 // other tests keep busy those can take as long as a round trip, which the judge must take for a hidden one.
 // No fault of the check loses what was written but not synced, so the disk has no other part in it.
 func quietDisk() string {
-	const memory, room = "/dev/shm", 2 << 30
-	var stat unix.Statfs_t
-	if unix.Statfs(memory, &stat) == nil && stat.Bavail*uint64(stat.Bsize) >= room && unix.Access(memory, unix.W_OK) == nil && hasTimeOfBirth(memory) {
-		return memory
+	if dir := launchtest.QuietDisk(); hasTimeOfBirth(dir) {
+		return dir
 	}
 	return os.TempDir()
 }

@@ -20,6 +20,8 @@ type row struct {
 	status            client.Status
 	// counts lacks those of which the row says nothing.
 	counts map[string]uint64
+	// group is a branch's.
+	group string
 }
 
 func rowsOfJSON(body string) (rows []row, err error) {
@@ -31,7 +33,7 @@ func rowsOfJSON(body string) (rows []row, err error) {
 			rows []client.ReportRow
 		}{{"total", []client.ReportRow{r.Total}}, {"group", r.Groups}, {"branch", r.Branches}, {"day", r.Days}} {
 			for _, given := range part.rows {
-				one := row{r.Month, part.kind, given.Name, client.Exact, map[string]uint64{}}
+				one := row{r.Month, part.kind, given.Name, client.Exact, map[string]uint64{}, given.Labels[r.Group]}
 				if given.Missing > 0 || r.Unverified != nil {
 					one.status = client.Incomplete
 				} else if given.Stored > 0 {
@@ -44,9 +46,9 @@ func rowsOfJSON(body string) (rows []row, err error) {
 			}
 		}
 		// The report's own status is a claim on its total too.
-		rows = append(rows, row{r.Month, "total", "", r.Status, rows[slices.IndexFunc(rows, func(one row) bool { return one.month == r.Month })].counts})
+		rows = append(rows, row{r.Month, "total", "", r.Status, rows[slices.IndexFunc(rows, func(one row) bool { return one.month == r.Month })].counts, ""})
 		for _, object := range r.Top.Objects {
-			rows = append(rows, row{r.Month, "object", object.Key, r.Top.Status, map[string]uint64{r.Top.By: uint64(object.Value)}})
+			rows = append(rows, row{r.Month, "object", object.Key, r.Top.Status, map[string]uint64{r.Top.By: uint64(object.Value)}, ""})
 		}
 	}
 	return rows, err
@@ -74,7 +76,7 @@ func rowsOfCSV(body string) (rows []row, _ error) {
 		return nil, cmp.Or(err, errors.New("it has no rows"))
 	}
 	for _, cells := range lines {
-		one := row{cells["month"], cells["row"], cells["name"], client.Status(cells["status"]), map[string]uint64{}}
+		one := row{cells["month"], cells["row"], cells["name"], client.Status(cells["status"]), map[string]uint64{}, cells["group"]}
 		for _, name := range counters {
 			if count, err := strconv.ParseUint(cells[name], 10, 64); err == nil {
 				one.counts[name] = count
@@ -110,13 +112,13 @@ func (j *judge) report(x *Reply) {
 }
 
 func (j *judge) month(x *Reply, p period, rows []row) {
-	statuses, chosen := map[string]client.Status{}, j.chosen(x)
+	statuses, unlabelled, chosen := map[string]client.Status{}, map[string]bool{}, j.chosen(x)
 	for _, one := range rows {
 		if one.kind == "branch" {
 			// A removed shop whose labels are not known may be in any part of the fleet.
 			fair := statuses[one.name] == "" && (slices.Contains(chosen, one.name) || j.did(remove, one.name, x.Received))
 			j.ofReply(x, Reports, fair, "it has %s twice, or was not asked about it", one.name)
-			statuses[one.name] = one.status
+			statuses[one.name], unlabelled[one.name] = one.status, one.group == "" && j.did(remove, one.name, x.Received)
 		}
 	}
 	for _, shop := range chosen {
@@ -150,7 +152,8 @@ func (j *judge) month(x *Reply, p period, rows []row) {
 		case "group":
 			j.ofReply(x, Reports, !groups[name], "it has two rows for the region %s", name)
 			groups[name] = true
-			j.row(x, Reports, one, sum(p, false, func(shop string) bool { return j.regionOf(x, shop) == name }))
+			// Removed shops whose labels are not known have a row without a name. Their own regions' rows must then not claim to be whole.
+			j.row(x, Reports, one, sum(p, false, func(shop string) bool { return j.regionOf(x, shop) == name || name == "" && unlabelled[shop] }))
 		case "object":
 			top = one
 			objects[one.name] = one.counts[cmp.Or(x.query().Get("by"), "bytes_saved")]

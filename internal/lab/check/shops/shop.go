@@ -196,7 +196,9 @@ func (s *shop) switchOff() {
 }
 
 func (r *run) startAgain(p *launch.Process) {
-	r.must(p.Start())
+	if r.ctx.Err() == nil {
+		r.must(p.Start())
+	}
 	r.await("a node to start", func() error { return p.WaitReady(r.ctx) })
 }
 

@@ -121,7 +121,7 @@ func Run(ctx context.Context, kind Kind, given launch.Spec, withEtcd bool) (*Rec
 		r.measure(i)
 	}
 	if death := fleet.Err(); death != nil {
-		record.Stuck = death.Error()
+		record.Stuck = strings.TrimSpace(record.Stuck + "\n" + death.Error())
 	}
 	if err := context.Cause(r.ctx); !errors.Is(err, errStuck) {
 		return record, err

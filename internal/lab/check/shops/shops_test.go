@@ -19,13 +19,14 @@ func TestMonths(t *testing.T)   { mustKeepPromises(t, Months, Reports, Acknowled
 func TestPersonal(t *testing.T) { mustKeepPromises(t, Personal, Expires, Rights) }
 func TestClosures(t *testing.T) { mustKeepPromises(t, Closures, Acknowledged, LeftOut) }
 func TestStops(t *testing.T)    { mustKeepPromises(t, Stops, StopsGently, Acknowledged) }
+func TestRises(t *testing.T)    { mustKeepPromises(t, Rises, Repeated) }
 func TestMemory(t *testing.T)   { mustKeepPromises(t, Memory, WithinMemory, Reports) }
 
 // mustKeepPromises makes a run, which must break no promise and put some to the test.
 func mustKeepPromises(t *testing.T, kind Kind, tested ...string) {
 	t.Parallel()
 	launchtest.Need(t, "etcd")
-	spec := launch.Spec{Binary: launchtest.Binary(t), Dir: launchtest.Folder(t, ""), Seed: *seed, Branches: 4}
+	spec := launch.Spec{Binary: launchtest.Binary(t), Dir: launchtest.Folder(t, launchtest.QuietDisk()), Seed: *seed, Branches: 4}
 	record, err := Run(t.Context(), kind, spec, true)
 	saved, _ := json.Marshal(record) // it has nothing that could fail
 	if err := errors.Join(err, os.WriteFile(filepath.Join(spec.Dir, "record.json"), saved, 0o600)); err != nil {

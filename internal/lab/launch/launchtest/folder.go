@@ -3,6 +3,8 @@ package launchtest
 import (
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // Folder makes one under parent, or with "" in the usual place, for a fault test's record and logs.
@@ -21,4 +23,14 @@ func Folder(t testing.TB, parent string) string {
 		}
 	})
 	return dir
+}
+
+// QuietDisk returns a parent for Folder that is in memory, if that has room. Other tests' syncs then cannot hold up a fleet, nor its syncs them.
+func QuietDisk() string {
+	const memory, room = "/dev/shm", 2 << 30
+	var stat unix.Statfs_t
+	if unix.Statfs(memory, &stat) == nil && stat.Bavail*uint64(stat.Bsize) >= room && unix.Access(memory, unix.W_OK) == nil {
+		return memory
+	}
+	return os.TempDir()
 }
