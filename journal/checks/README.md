@@ -131,3 +131,4 @@
 | [3920](3920-trying-to-break-the-tiers.md) | Trying to break the tiers of a roof. | |
 | [3860](3860-the-promises-at-the-last-commit.md) | The promises at the last commit, with power cuts, personal data and zones | |
 | [3704](3704-the-rush-at-the-rounds-end.md) | The rush on stand-ins: all up, 1% away, on TCP, through a kill, and at 9,600. | |
+| [4203](4203-the-check-follows-shops.md) | The check follows shops and their administrators |  |
