@@ -33,7 +33,6 @@ docs/reference/promises.md, and exits with 1 if any was broken. Give --dir to ke
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --runs faults --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
   treetop lab check --runs months,personal
-  treetop lab check --runs memory --branches 200
   treetop lab check --runs faults --sequences
   treetop lab check --rogue
   treetop lab check --crowds --links 20000kbps/40ms --hour 12s

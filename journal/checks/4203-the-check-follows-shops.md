@@ -25,7 +25,7 @@ A stored row can hold only what headquarters has heard of. So there a batch is d
 | `rises` | 1, 71 | `repeated` 27 of 4,560, and 7 of 1,640 | 115,700 requests given for 120,100. |
 | `memory` | 1, 72 | `within-memory` | A branch took 731 MiB. Seed 71 passed, while the machine's disk was saturated. |
 
-The coordinator's memory needs about `--branches 200`, which was not run. With 12 branches the old one took 261 to 268 MiB under `--memory 256`, within the sixteenth that is allowed for the program's own pages.
+No run has caught the old coordinator's memory, not even one with `--branches 200`, in which a branch took 1,808 MiB. With 12 branches the old one took 261 to 268 MiB under `--memory 256`, within the sixteenth that is allowed for the program's own pages.
 
 ## What it found in the fixes
 
@@ -40,7 +40,10 @@ The coordinator's memory needs about `--branches 200`, which was not run. With 1
 - It had no rule for the row without a name.
 - It restored without `--no-new-producers`, so the shop rightly stayed behind.
 - A busy machine spoils a link's first test. Totals are then stored at one period in 1.25 s, which outlasted the check's patience. Restarting such a shop did not help, even 130 times. The run now goes on, and demands stored days only while all links are fast.
+- It killed a restored shop just after the replay, and then sent nothing. The shop waited for its producer to call again, as the check's now does. Why it had not kept what that producer had shown was not traced.
 - On a saturated disk an import took over two minutes. The tests now keep these fleets in memory.
+
+The judge of the faults has two new rules. A closed branch is held to what it has acknowledged while it could be heard. And a standing answer's upper series must be `+Inf` where traffic is uncounted, as the product now gives it.
 
 ## Cost
 

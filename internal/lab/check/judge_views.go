@@ -181,6 +181,10 @@ func seriesOf(a *client.Answer) map[string]float64 {
 		maps.Copy(bounds, it.Also)
 		for counter, b := range bounds {
 			add("lower", outwards(&b.Lower, big.Below), "counter", counter, "key", it.Key)
+			// An answer's bounds are of batches. A series has no note beside it, so it bounds nothing where some traffic is in no batch.
+			if _, partly := a.PartlyCounted[counter]; partly || len(a.WrittenOff) > 0 || a.LateStart != nil && a.LateStart.NothingCounted {
+				b.Upper = nil
+			}
 			add("upper", outwards(b.Upper, big.Above), "counter", counter, "key", it.Key)
 		}
 	}

@@ -107,6 +107,10 @@ func (r *run) months() {
 		if s.rng.IntN(3) == 0 {
 			s.switchOff()
 			r.startAgain(s.Process)
+			// A restored shop waits for its producers to show how far they have got, as a running one does at each start.
+			if log := s.numbered["log"]; s.backup != "" {
+				s.deliver(log[len(log)-1])
+			}
 		}
 		s.beHeard()
 		if !s.isWatched() {
