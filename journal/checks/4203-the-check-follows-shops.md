@@ -45,6 +45,8 @@ No run has caught the old coordinator's memory, not even one with `--branches 20
 
 The judge of the faults has two new rules. A closed branch is held to what it has acknowledged while it could be heard. And a standing answer's upper series must be `+Inf` where traffic is uncounted, as the product now gives it.
 
+`window-bounded` broke with seed 720994757, after branches had begun to answer for a window that holds a loss and its whole replay. The judge took such an answer to vouch for every later start, as any answer could before. P30 promises no bounds after a replay, so such an answer is now no witness. No earlier build could give one.
+
 ## Cost
 
 The six tests run beside the other fleets. They mostly wait: 15 to 75 s each, and `months` up to 2 minutes on a very busy machine.
