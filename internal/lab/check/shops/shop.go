@@ -126,7 +126,8 @@ func (s *shop) load(action Action, p period, args func() []string) {
 		}
 	}
 	s.write(func(record *Record) { record.Batches = append(record.Batches, batches...) })
-	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", fmt.Sprintf("%s-part%d-access", s.Name, len(s.logs))))
+	// The first is a rotation of the second. Only so can a shipper tell that no line lies between an import's and its own.
+	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", s.Name+"-access.log"+[]string{".1", ""}[len(s.logs)]))
 	s.must(os.WriteFile(s.logs[len(s.logs)-1], log, 0o600))
 	s.act(&Act{Action: action, Shop: s.Name}, func() { s.command(args()...) })
 	for _, b := range batches {
