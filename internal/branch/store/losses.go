@@ -38,7 +38,7 @@ func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff i
 			return item.Loss{}, ErrWindowLost
 		case !l.IsReplayed(lost):
 			add(l.PeriodOf(lost, p.confirmed))
-		case lost.IsMended() && (startsBefore && endsAfter || l.KeptItsTimes(lost)):
+		case lost.IsMended() && startsBefore && endsAfter: // even a log's batch may go to another time than at first, if its clock was wrong
 		default:
 			return item.Loss{}, ErrWindowLost
 		}

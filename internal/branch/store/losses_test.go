@@ -327,7 +327,7 @@ func TestWindowsHoldTheirOwnRequestsAfterAWholeReplay(t *testing.T) {
 	}
 }
 
-func TestALogsReplayLeavesEveryWindowExact(t *testing.T) {
+func TestALogsReplayIsExactOnlyInAWindowThatHoldsAllOfIt(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
 	empty := copyOf(t, s)
@@ -343,9 +343,11 @@ func TestALogsReplayLeavesEveryWindowExact(t *testing.T) {
 		ship(empty, h)
 	}
 	showProgress(t, empty)
+	// Nothing shows that the log's clock was right, and so that its lines have gone where they went at first.
 	for h := range int64(3) {
-		wantValue(t, empty, "/a", at(h), at(h+1), 1<<h)
+		wantRefusal(t, empty, at(h), at(h+1), ErrWindowLost)
 	}
+	wantValue(t, empty, "/a", 0, 0, 7)
 }
 
 func TestAReplayFromAnEarlierLossCountsInNoWindowOfALaterOne(t *testing.T) {

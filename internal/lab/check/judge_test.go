@@ -347,6 +347,9 @@ func TestJudge(t *testing.T) {
 		{"a branch is unbounded once a producer has shown it a loss", "", func(s story) { lateLoss(s, 35, false) }},
 		{"it is unbounded before that", WindowBounded, func(s story) { lateLoss(s, 37, false) }},
 		{"it is unbounded though it was counted after that", WindowBounded, func(s story) { lateLoss(s, 31.5, false) }},
+		{"it is unbounded in the very window that holds the loss, and in which it was counted", WindowBounded, func(s story) { lateLoss(s, 32.5, false) }},
+		{"it is unbounded in a part of that window", "", func(s story) { lateLoss(s, 32.5, false); since(s.Exchanges[0], at(30)) }},
+		{"it is unbounded in a part of a window after the loss", WindowBounded, func(s story) { lateLoss(s, 29, false); since(s.Exchanges[0], at(30)) }},
 		{"it is unbounded after a producer's mistake", WindowBounded, func(s story) { lateLoss(s, 35, true) }},
 		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
 			unboundedSince(s, 10)

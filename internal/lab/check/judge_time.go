@@ -219,6 +219,8 @@ func (j *judge) windowMemory(branch int, readings []*reading, by coordinatorOf) 
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			// A window that holds a whole replay says nothing of when in it the replayed batches belong.
+			whole = whole && (!j.shownALoss(branch, w.since, x.Received) || w.since.Equal(since) && until.IsZero())
 			if (blameless || whole) && !j.troubled(node{coordinatorPart, by(x)}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))

@@ -233,17 +233,6 @@ func (l *Manifest) doubtReplays() {
 	}
 }
 
-// KeptItsTimes reports whether a loss can have been replayed only by batches of logs, each placed at the time of its lines.
-// Moved alone does not show that, since it lacks a replay that came before the loss was known.
-func (l *Manifest) KeptItsTimes(lost loss) bool {
-	for producer, last := range l.Producers {
-		if last.Seq > lost.FromSeq && last.LastLine == 0 && repair.Replayable(producer) {
-			return false
-		}
-	}
-	return lost.Moved == item.Span{}
-}
-
 // PeriodOf returns the seconds that the batches of a loss which has ended can be from.
 func (l *Manifest) PeriodOf(lost loss, trustProvisional bool) window.Period {
 	from := l.earliestArrival(lost.FromSeq, trustProvisional)
