@@ -6,7 +6,7 @@ import (
 )
 
 // release is the version that this source is, or is on its way to. It heads CHANGELOG.md.
-const release = "0.3.0"
+const release = "0.4.0"
 
 // buildVersion returns the binary's version, such as 0.1.0 or 0.1.0-dev.20270105043000+4c626760a1b2.
 func buildVersion() string {

@@ -172,5 +172,5 @@
 | [4057](4057-a-backup-replaced-the-only-totals.md) | A backup replaced the only copy of a removed shop's totals |
 | [4058](4058-stored-counters-were-mislabelled.md) | Stored totals were read under other counters' names |
 | [4059](4059-a-change-of-zone-moved-the-past.md) | A change of zone moved months that had been counted |
-| [4060](4060-an-older-build-left-a-stale-total-open.md) | A total that b2086de3 left stale passes for whole until its shop answers |
+| [4060](4060-an-older-build-left-a-stale-total-open.md) | A total that b2086de3 left stale passes for whole until its shop answers (open) |
 | [4202](4202-a-day-read-during-an-import-stayed-incomplete.md) | A day that was fetched during an import stayed incomplete |
