@@ -96,7 +96,9 @@ func peakHeap(work func()) uint64 {
 //test:heavy
 func TestTheCostliestReadsAtOnceKeepToTheirMemory(t *testing.T) {
 	tier.Slow(t)
-	tier.Alone(t)
+	if tier.Alone(t) {
+		return
+	}
 	const batch, reads = 20_000, 32
 	n, keys, long := start(t), tier.Size(batch, 6*batch), strings.Repeat("a", 100)
 	for first := 0; first < keys; first += batch {

@@ -118,7 +118,7 @@ func TestRestoredStoreIsBehind(t *testing.T) {
 	wantBehind(t, r, true)
 	mustSend(t, r, "p", 3)
 	wantBehind(t, r, false)
-	wantRefusal(t, r, at(0), 0, nil) // it holds both the loss and the replay
+	wantValue(t, r, "/a", at(0), 0, 1) // it holds both the loss and the replay
 
 	// Some producer may have begun after the backup, and a debt alone does not say that no other has.
 	r = restore(s)

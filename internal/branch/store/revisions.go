@@ -34,7 +34,7 @@ func (g *group) revise(h manifest.BatchHeader) {
 	}
 	for _, gap := range p.Gaps {
 		// A cause that lasts tells of itself in batch after batch. Only a period that had ended without it needs another revision.
-		news := gap.Period()
+		news := touchedBy(l, gap.Period())
 		for _, known := range l.LogGaps {
 			if known.Since <= news[0] {
 				news[0] = max(news[0], known.Until.Unix)
@@ -45,6 +45,17 @@ func (g *group) revise(h manifest.BatchHeader) {
 			add(news, false)
 		}
 	}
+}
+
+// touchedBy returns the time that a gap puts in doubt. One before a log's first line has no start. If this disk
+// has replaced another, the time before that was the other disk's to judge, and this one could never mend it.
+func touchedBy(l *manifest.Manifest, gap window.Period) window.Period {
+	for _, lost := range l.WrittenOffLosses(true) {
+		if gap[0] == 0 && lost[0] == 0 {
+			return window.Period{min(lost[1], gap[1]), gap[1]}
+		}
+	}
+	return gap
 }
 
 // HearRevision tells the store of a revision that a coordinator knows. Its own later ones get higher
@@ -66,7 +77,7 @@ func (p *Snapshot) RevisionsAfter(number uint64) window.Revisions {
 	}
 	var flaws window.Revisions
 	for _, gap := range l.LogGaps {
-		flaws = append(flaws, window.Revision{Number: window.FirstRevision, Touched: gap.Period()})
+		flaws = append(flaws, window.Revision{Number: window.FirstRevision, Touched: touchedBy(l, gap.Period())})
 	}
 	for _, m := range l.Misplaced {
 		flaws = append(flaws, window.Revision{Number: window.FirstRevision, Touched: m.Ended})

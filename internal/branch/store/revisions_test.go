@@ -81,6 +81,24 @@ func TestAGapBeforeTheFirstLineIsARevisionAtOnce(t *testing.T) {
 	}
 }
 
+func TestAGapWithNoStartRevisesNothingThatALostDiskCounted(t *testing.T) {
+	for name, replaced := range map[string]bool{"first disk": false, "second disk": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newShop(t)
+			if replaced {
+				wantError(t, m.s.Owe(map[string]uint64{"p": 1}), nil)
+				wantError(t, m.s.AcceptLoss(), nil)
+			}
+			m.wait(150)
+			m.ship(window.Lines{Gaps: []window.Gap{{Until: minutes(140), Reason: "unreadable"}}})
+			got := m.s.Pin().RevisionsAfter(0)
+			if got.Touch(minutes(-120), minutes(-60)) == replaced || !got.Touch(minutes(60), minutes(120)) {
+				t.Errorf("the revisions are %v", got)
+			}
+		})
+	}
+}
+
 func TestARevisionIsNumberedAboveOneThatACoordinatorKnows(t *testing.T) {
 	m, nextYear := newShop(t), uint64(1000*minutes(365*24*60))
 	m.s.HearRevision(nextYear)

@@ -209,13 +209,13 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 		}
 		s.accept(now, c, p, got)
 	}
+	if now.Sub(c.sent) > mostWork/2 {
+		c.branch.caughtUp = now
+	}
 	if parts[0].Reply == nil || !parts[0].Reply.More {
 		c.end()
 		if c.parts[0].read.Ask.Rising == 0 {
 			c.branch.overdue, c.branch.replied = false, now
-		}
-		if now.Sub(c.sent) > mostWork/2 {
-			c.branch.caughtUp = now
 		}
 	} else if !c.wanted() {
 		s.cancel(c)

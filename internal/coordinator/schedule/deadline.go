@@ -276,7 +276,7 @@ func (s *Scheduler) isPastRepair(now time.Time, c *Call) bool {
 	return s.isSilentFor(now, c, repairMargin) || s.config.Progress(c).Unanswered > 1 && s.resumed.Before(c.sent)
 }
 
-// isOverworked reports whether the branch has spent too long on the call, and finished no other slow one meanwhile.
+// isOverworked reports whether the branch has spent too long on the call, and got no further with another slow one meanwhile.
 func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
 	allowed := mostWork
 	for _, p := range c.parts {

@@ -1,11 +1,13 @@
 package schedule
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // The old process's connection outlives it, and the call on that stays open and silent. The new process has connected before that call is given up.
@@ -70,6 +72,29 @@ func TestAnIncompleteAnswerWaitsForABranchThatWorksOffOurQueue(t *testing.T) {
 		if g.Answer == nil || len(g.Missing) != 1 {
 			t.Error(g)
 		}
+	}
+}
+
+// A branch has room for only so many long lists at once. It tells the others that it is working on them.
+func TestABranchThatSendsPagesIsNotOverworked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(10*time.Millisecond, 100_000, "west", 0)
+	for i := range 20_000 {
+		w.sites[0].counts[fmt.Sprint("/", i)] = 7
+	}
+	w.sites[0].working = true
+	w.sites[0].lie = func(ask *wire.Ask, _ *wire.Tell) time.Duration {
+		return map[bool]time.Duration{true: time.Second}[ask.Paged]
+	}
+	w.put(Question{K: 100, Cold: true})
+	w.run(4 * mostWork)
+	waiting := &Call{branch: w.roster[0]}
+	w.config.Progress = func(*Call) Progress { return Progress{Work: 4 * mostWork} }
+	if w.isOverworked(w.now, waiting) {
+		t.Error("a call that waits behind a list is held against its branch")
+	} else if !w.isOverworked(w.now.Add(2*mostWork), waiting) {
+		t.Error("it is not held against a branch whose pages have stopped")
 	}
 }
 

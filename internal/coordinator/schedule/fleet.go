@@ -72,7 +72,7 @@ type branch struct {
 	called time.Time
 	// bookedUntil is the slot of the port in which its last long reply is to end.
 	bookedUntil int64
-	// caughtUp is when it last ended a call that had been open for long.
+	// caughtUp is when it last sent a reply or a page for a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part

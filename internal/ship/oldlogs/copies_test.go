@@ -80,7 +80,9 @@ func TestAQuietSiteIsTheTwinOfAnExtract(t *testing.T) {
 }
 
 func TestTheSurveyOfManyFilesKeepsLittle(t *testing.T) {
-	tier.Alone(t)
+	if tier.Alone(t) {
+		return
+	}
 	dir, paths := t.TempDir(), []string(nil)
 	for hour := range 1000 {
 		var text string

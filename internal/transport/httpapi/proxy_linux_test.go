@@ -50,7 +50,9 @@ func TestOnlyAnOpenSocketHasAnOwner(t *testing.T) {
 }
 
 func TestANodeThatCannotTellItsCallersApartNeedsTokens(t *testing.T) {
-	tier.Alone(t)
+	if tier.Alone(t) {
+		return
+	}
 	defer func(all []ownerLookup) { ownerLookups = all }(ownerLookups)
 	forbidden := func(_, _ netip.AddrPort) (uint32, error) { return 0, syscall.EAFNOSUPPORT }
 	ownerLookups = []ownerLookup{forbidden, ownerByProc}
