@@ -42,6 +42,7 @@ No run has caught the old coordinator's memory, not even one with `--branches 20
 - A busy machine spoils a link's first test. Totals are then stored at one period in 1.25 s, which outlasted the check's patience. Restarting such a shop did not help, even 130 times. The run now goes on, and demands stored days only while all links are fast.
 - It killed a restored shop just after the replay, and then sent nothing. The shop waited for its producer to call again, as the check's now does. Why it had not kept what that producer had shown was not traced.
 - It gave a shipper a log that was no rotation of the imported one. Once shippers reported the time in between as a gap, that month was rightly incomplete.
+- It demanded whole months after a replay. One build gave those, but P36 does not promise them. Such rows are still held to what was acknowledged.
 - On a saturated disk an import took over two minutes. The tests now keep these fleets in memory.
 
 The judge of the faults has two new rules. A closed branch is held to what it has acknowledged while it could be heard. And a standing answer's upper series must be `+Inf` where traffic is uncounted, as the product now gives it.

@@ -47,8 +47,9 @@ var changes = []change{
 			s.acceptLoss(true)
 		}
 	}, false},
-	{shipEarlier, func(s *shop, _, later period) { s.loseDisk(); s.replay("log"); s.ship("log", later) }, true},
-	{shipEarlier, func(s *shop, _, later period) { s.backUp(); s.ship("log", later); s.loseDisk(); s.replay("log") }, true},
+	// A window that overlaps a loss or its replay may stay incomplete.
+	{shipEarlier, func(s *shop, _, later period) { s.loseDisk(); s.replay("log"); s.ship("log", later) }, false},
+	{shipEarlier, func(s *shop, _, later period) { s.backUp(); s.ship("log", later); s.loseDisk(); s.replay("log") }, false},
 	{shipAll, func(s *shop, _, _ period) {
 		s.loseDisk()
 		s.awaitListing(0, "behind", func(b client.Branch) bool { return b.State == client.StateBehind })
