@@ -97,3 +97,4 @@
 | [4005](4005-reports-and-histories-passed-the-memory.md) | Reports and histories took memory first, and were hung up on |
 | [4006](4006-histories-starved-each-other.md) | Histories were admitted point by point, and starved each other |
 | [4008](4008-each-layer-had-its-own-deadline.md) | Each layer had a deadline of its own, or none |
+| [4276](4276-a-branch-that-sent-pages-was-late.md) | A branch that was sending pages was called late |
