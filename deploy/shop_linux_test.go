@@ -262,8 +262,18 @@ func (s *shop) start(units ...string) {
 }
 
 func (s *shop) signal(unit string, signal syscall.Signal) {
-	if p := s.running[unit]; p != nil {
+	if p := s.running[unit]; p != nil && !p.isAnothers(unit) {
 		_ = syscall.Kill(p.pid, signal)
+	}
+}
+
+// isAnothers reports whether a unit has ended by itself, and another process has been given its id.
+func (p *process) isAnothers(unit string) bool {
+	select {
+	case <-p.ended:
+		return unit != "varnishncsa" && syscall.Kill(p.pid, 0) == nil // that one has only forked
+	default:
+		return false
 	}
 }
 
@@ -279,7 +289,9 @@ func (s *shop) stop(unit string) {
 func (s *shop) kill(units ...string) {
 	for _, unit := range units {
 		if p := s.running[unit]; p != nil {
-			_ = syscall.Kill(-p.pid, syscall.SIGKILL)
+			if !p.isAnothers(unit) {
+				_ = syscall.Kill(-p.pid, syscall.SIGKILL)
+			}
 			s.signal(unit, syscall.SIGKILL)
 			defer s.awaitEnd(unit, p)
 			delete(s.running, unit)

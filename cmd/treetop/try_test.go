@@ -43,7 +43,7 @@ func TestTryRanksByWhatALogGives(t *testing.T) {
 			t.Parallel()
 			code, stdout, stderr := runAsking(t.Context(), append(strings.Fields("try --once -o json "+c.flags), trialLog(t, c.big, c.small, c.last))...)
 			var a client.Answer
-			if err := json.Unmarshal([]byte(stdout), &a); (code == 0) != (a.Status == client.Exact) || err != nil {
+			if err := json.Unmarshal([]byte(stdout), &a); code != map[client.Status]int{client.Incomplete: 3}[a.Status] || err != nil {
 				t.Fatalf("exit %d, %v: %s", code, err, stderr)
 			}
 			got := fmt.Sprintf("%s by %s:", a.Status, a.By)

@@ -20,8 +20,18 @@ import (
 func (r *rig) stopAsIfKilled(c node) {
 	views := filepath.Join(r.coordinatorConfig(0).Dir, "views")
 	files := map[string][]byte{}
-	for _, path := range must(filepath.Glob(filepath.Join(views, "[^.]*")))(r.T) {
-		files[path] = must(os.ReadFile(path))(r.T)
+	// It renames files meanwhile, so one that has been listed may be gone.
+	for again := true; again; {
+		clear(files)
+		again = false
+		for _, path := range must(filepath.Glob(filepath.Join(views, "[^.]*")))(r.T) {
+			data, err := os.ReadFile(path)
+			if errors.Is(err, os.ErrNotExist) {
+				again = true
+			} else {
+				files[path] = must(data, err)(r.T)
+			}
+		}
 	}
 	c.stop()
 	r.check(errors.Join(os.RemoveAll(views), os.Mkdir(views, 0o700)))

@@ -49,6 +49,17 @@ func TestAFileOfTheFirstFormatOpensWhole(t *testing.T) {
 	}
 }
 
+func TestAFileOfTheFirstFormatThatIsCutShortIsNotWhole(t *testing.T) {
+	sound, path := readFile(t, firstFormat), filepath.Join(t.TempDir(), "copy")
+	for _, size := range []int{len(sound), len(sound) - 4096, len(sound) / 2} {
+		b, err := readBackup(t, path, sound[:size])
+		must(t, err)
+		if b.Whole != (size == len(sound)) {
+			t.Errorf("with %d of %d bytes, Whole is %v", size, len(sound), b.Whole)
+		}
+	}
+}
+
 //test:heavy
 func TestDamageToAFileOfTheFirstFormatCostsOnlyTheRecordsThatItHits(t *testing.T) {
 	const periods, pageBytes = 1 + 31 + 24, 4096

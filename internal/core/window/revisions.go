@@ -54,7 +54,8 @@ func (l Revisions) Touch(since, until int64) bool {
 }
 
 // With returns a list that covers both. If that is too long, it first leaves out the oldest of those whose
-// numbers are below dispensable, and then joins those that were made closest together.
+// numbers are below dispensable, and then joins the neighbours that touch the least time together.
+// A join puts that time in doubt again, and a branch may no longer be able to answer for it.
 func (l Revisions) With(more Revisions, dispensable uint64) Revisions {
 	if !slices.ContainsFunc(more, func(r Revision) bool { return !l.cover(r) }) {
 		return l
@@ -75,7 +76,10 @@ func (l Revisions) With(more Revisions, dispensable uint64) Revisions {
 		all = all[1:]
 	}
 	for len(all) > MaxRevisions {
-		i := Nearest(len(all)-1, func(i int) int64 { return int64(all[i+1].Number - all[i].Number) })
+		i := Nearest(len(all)-1, func(i int) int64 {
+			both := all[i+1].join(all[i]).Touched
+			return both[1] - both[0]
+		})
 		all = slices.Replace(all, i, i+2, all[i+1].join(all[i]))
 	}
 	return all

@@ -42,3 +42,15 @@ func TestDailyRevisionsAreDroppedOnceDispensableAndNotJoined(t *testing.T) {
 		t.Errorf("got %v", list)
 	}
 }
+
+func TestSmallRevisionsPutNoEarlierImportInDoubtAgain(t *testing.T) {
+	const month = 30 * 86400
+	list := Revisions{{Number: 100, Touched: Period{1, month}}}
+	for n := range int64(3 * MaxRevisions) {
+		backlog := Period{month + 3600*(n+1), month + 3600*(n+1) + 600}
+		list = list.With(Revisions{{Number: uint64(101 + 10*n), Touched: backlog}}, 0)
+	}
+	if list.After(100).Touch(1, month) {
+		t.Errorf("got %v", list)
+	}
+}

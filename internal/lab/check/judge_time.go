@@ -435,7 +435,7 @@ func (j *judge) countedOnce(readings []*reading) {
 func (j *judge) rounds() {
 	for i, x := range j.Exchanges {
 		if x.Answer != nil {
-			j.ofExchange(i, ThreeRounds, x.Answer.Rounds-x.Answer.EarlierRounds <= 3, "it took %d rounds", x.Answer.Rounds)
+			j.ofExchange(i, ThreeRounds, x.Answer.EarlierRounds <= x.Answer.Rounds && x.Answer.Rounds-x.Answer.EarlierRounds <= 3, "it took %d rounds", x.Answer.Rounds)
 		}
 	}
 	for _, h := range slices.Concat(j.lives...) {

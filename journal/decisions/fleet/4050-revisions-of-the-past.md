@@ -16,6 +16,8 @@
 
 **Wrong guesses.** At first every gap and late line was a revision, also in the hour under way. A log that is often out of order would have filled the list, and joins would have put whole days in doubt. The keeper first asked only branches that are `up`. One with a gap is `behind`, so its month stayed in doubt and was never fetched. An older test found that.
 
+A full list first joined the two revisions that were made closest together. A model testing this showed that 33 small backlogs then put an imported month in doubt again, under a later number, which a branch with a retention cannot end. Now the two that touch the least time are joined (`TestSmallRevisionsPutNoEarlierImportInDoubtAgain`). A day that they touch can still be put in doubt needlessly.
+
 **Cost.** A request has one more field, and a reply one more, each a bit in shorthand. A revision crosses the link once, in about 25 bytes. A log's batch takes 62 ns more, whatever its size. Whenever a period ends or a branch connects, the keeper reads up to 460 records, at 1.2 to 1.8 ms each for 2,400 branches. It no longer asks all branches again each time that a period's age doubles.
 
 **What is left.**
