@@ -11,6 +11,12 @@ receivers:
   file_log:
     # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
     include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
+    # It reads one file at a time, the rotated one first, so that lines come in order.
+    max_concurrent_files: 2
+    ordering_criteria:
+      regex: (?P<name>.+)
+      sort_by: [{sort_type: alphabetical, regex_key: name, ascending: false}]
+      top_n: 2
     start_at: beginning
     storage: file_storage
     # A line that is read again after a rotation must come under the same name.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
@@ -33,6 +35,24 @@ type span struct {
 	Sum    uint32 `json:"sum"` // their CRC-32
 	// IsCopy means that the file is heldFile.
 	IsCopy bool `json:"is_copy,omitzero"`
+	// Folder is where the file was last seen. Rotation may move it away from the log's.
+	Folder string `json:"folder,omitzero"`
+}
+
+// A spanFile is an open file that had a span when it was opened.
+type spanFile struct {
+	*file
+	// opening is the span's first bytes.
+	opening []byte
+}
+
+// stillHas reports whether the file has not been emptied and filled again, as a log is after it was copied.
+func (f *spanFile) stillHas(s span) bool {
+	if f.encoded {
+		return true
+	}
+	text, _ := readUpTo(f.disk, s.Offset, int64(len(f.opening))) // checkHeld meets any failure
+	return bytes.Equal(text, f.opening)
 }
 
 // heldLines are the lines that wait. From and To say which bytes of the Spans, put end to end, have yet to be counted.
@@ -77,12 +97,12 @@ func (h *heldLines) add(id identity, offset int64, lines []byte) {
 }
 
 // keep drops the spans that have been counted, and those that fail a test.
-func (h *heldLines) keep(test func(span) bool) {
+func (h *heldLines) keep(test func(int, span) bool) {
 	var spans []span
 	var kept heldLines
 	start := int64(0)
-	for _, s := range h.spans() {
-		if start+s.Length > h.From && test(s) {
+	for i, s := range h.spans() {
+		if start+s.Length > h.From && test(i, s) {
 			spans, kept.From, kept.To = append(spans, s), kept.From+max(0, h.From-start), kept.To+s.Length
 			kept.Spans = &spans
 		}
@@ -114,21 +134,46 @@ func (r *reader) hold(c chunk) {
 		}
 		r.at.Held.add(s.identity, s.offset+int64(start-s.start), c.lines[start:s.end])
 	}
+	r.noteFolders()
 	r.cut(chunk{gaps: gaps, more: c.more})
+}
+
+// noteFolders notes where the held lines' open files are now.
+func (r *reader) noteFolders() {
+	spans := slices.Clone(r.at.Held.spans())
+	for i, s := range spans {
+		var open *file
+		if f := r.heldFiles[i]; f != nil {
+			open = f.file
+		} else if r.follower != nil {
+			for _, p := range r.follower.parts {
+				if p.file != nil && s.is(p.now.identity) {
+					open = p.file
+				}
+			}
+		}
+		if open == nil || s.IsCopy {
+			continue
+		}
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", open.disk.Fd()))
+		if folder := filepath.Dir(path); err == nil && folder != s.Folder && utf8.ValidString(folder) {
+			spans[i].Folder, r.at.Held.Spans = folder, &spans
+		}
+	}
 }
 
 // readHeld returns the whole lines among the first judgedBytes between two of the held bytes, and how many of
 // those bytes they are. If some are gone, it returns none, and the reader has given them up for a gap.
 func (r *reader) readHeld(from, to int64) (lines []byte, taken int64, _ error) {
 	start := int64(0)
-	for _, s := range r.at.Held.spans() {
+	for i, s := range r.at.Held.spans() {
 		skipped := from + taken - start
 		start += s.Length
 		rest := min(start, to) - from - taken
 		if rest <= 0 {
 			continue
 		}
-		f, err := r.fileOf(s)
+		f, err := r.fileOf(i, s)
 		var text []byte
 		size := min(rest, judgedBytes-taken)
 		if f != nil {
@@ -136,7 +181,7 @@ func (r *reader) readHeld(from, to int64) (lines []byte, taken int64, _ error) {
 		}
 		if err != nil {
 			return nil, 0, err
-		} else if int64(len(text)) < size {
+		} else if int64(len(text)) < size || !f.stillHas(s) {
 			_, err := r.checkHeld()
 			return nil, 0, err
 		}
@@ -157,10 +202,11 @@ func (r *reader) readHeld(from, to int64) (lines []byte, taken int64, _ error) {
 
 // checkHeld reads all the held lines, and reports whether they are whole. It gives up the others, for a gap.
 func (r *reader) checkHeld() (isWhole bool, err error) {
+	r.noteFolders()
 	r.closeHeld()
 	held, isWhole := r.at.Held, true
-	held.keep(func(s span) bool {
-		f, failure := r.fileOf(s)
+	held.keep(func(i int, s span) bool {
+		f, failure := r.fileOf(i, s)
 		err, isWhole = cmp.Or(err, failure), isWhole && f != nil
 		return f != nil
 	})
@@ -172,10 +218,9 @@ func (r *reader) checkHeld() (isWhole bool, err error) {
 	return isWhole, err
 }
 
-// fileOf returns an open file that has a span, or nil if there is none.
-func (r *reader) fileOf(s span) (*file, error) {
-	start := span{identity: s.identity, Offset: s.Offset} // the last span grows
-	if f := r.heldFiles[start]; f != nil {
+// fileOf returns an open file that has the span with some index, or nil if there is none.
+func (r *reader) fileOf(index int, s span) (*spanFile, error) {
+	if f := r.heldFiles[index]; f != nil {
 		return f, f.refresh()
 	}
 	for range 3 {
@@ -185,13 +230,14 @@ func (r *reader) fileOf(s span) (*file, error) {
 			f, err := openFile(l.path)
 			if err == nil {
 				var has bool
+				opening, _ := readUpTo(f.disk, s.Offset, min(s.Length, openingBytes)) // isIn meets any failure
 				has, err = s.isIn(f)
 				if has {
 					if r.heldFiles == nil {
-						r.heldFiles = map[span]*file{}
+						r.heldFiles = map[int]*spanFile{}
 					}
-					r.heldFiles[start] = f
-					return f, nil
+					r.heldFiles[index] = &spanFile{f, opening}
+					return r.heldFiles[index], nil
 				}
 				f.disk.Close()
 			}
@@ -211,10 +257,14 @@ func (r *reader) placesOf(s span) []listed {
 	if s.IsCopy {
 		return []listed{{path: filepath.Join(r.Dir, heldFile)}}
 	}
-	own := slices.DeleteFunc(r.follower.nearby(), func(l listed) bool { return !s.is(l.identity) })
+	nearby := r.follower.nearby()
 	rotated, _ := r.follower.rotated() // the follower reports a folder that cannot be read
+	if moved := (names{Log: filepath.Join(s.Folder, filepath.Base(r.follower.Log))}); s.Folder != "" && moved.Log != r.follower.Log {
+		there, _ := moved.rotated()
+		nearby, rotated = append(nearby, moved.nearby()...), append(there, rotated...)
+	}
 	slices.Reverse(rotated)
-	return append(own, rotated...)
+	return append(slices.DeleteFunc(nearby, func(l listed) bool { return !s.is(l.identity) }), rotated...)
 }
 
 func (s span) isIn(f *file) (bool, error) {

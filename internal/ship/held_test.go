@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -66,5 +67,55 @@ func TestLinesThatAnEarlierReleaseCopiedStillCount(t *testing.T) {
 	w.expectExact()
 	if _, err := os.Stat(path); err == nil {
 		t.Error("the outbox still has the copy")
+	}
+}
+
+// After copytruncate, each day's lines have had the same inode and offset.
+func TestWaitingLinesCountOnceThroughCopiesAndTruncations(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for _, day := range []string{"3", "2", "1"} {
+		w.serveUnlabelled("/day"+day, 5)
+		w.expectError(w.poll(), "--log-format")
+		w.put("."+day, w.content(""))
+		w.truncate()
+		w.expectError(w.poll(), "--log-format")
+	}
+	w.declare()
+	w.must(w.poll())
+	w.expectCounted()
+}
+
+func TestWaitingLinesAreNotReadFromALogThatHasFilledAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serveForwarded("a.example", 1)
+	w.expectError(w.poll(), "--log-format")
+	w.expectError(w.poll(), "--log-format")
+	w.put(".1", w.content(""))
+	w.truncate()
+	w.write(strings.ReplaceAll(w.lines("/b", 10), " cache=", ` "10.0.0.18" cache=`))
+	w.must(w.poll())
+	w.expectCounted()
+}
+
+func TestWaitingLinesAreFoundInTheFolderThatRotationMovesThemTo(t *testing.T) {
+	t.Parallel()
+	for _, isCompressed := range []bool{false, true} {
+		w := newWorld(t)
+		old := filepath.Join(t.TempDir(), "access.log")
+		for _, day := range []string{".2", ".1"} {
+			w.serveUnlabelled("/day"+day, 5)
+			w.expectWait(0)
+			text := w.content("")
+			w.must(os.Rename(w.config.Log, old+day))
+			w.reopen()
+			if isCompressed {
+				w.must(errors.Join(os.WriteFile(old+day+".gz", []byte(pack(text)), 0o600), os.Remove(old+day)))
+			}
+			w.expectWait(0)
+		}
+		w.declare()
+		w.expectExact()
 	}
 }

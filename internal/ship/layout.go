@@ -50,6 +50,7 @@ func (r *reader) settleLayout(c chunk) bool {
 		r.at.Held.From, r.judge = r.at.Held.From+c.held, nil
 		if r.at.Held.isEmpty() {
 			r.at.Held, r.clearTo = heldLines{}, 0
+			r.closeHeld()
 		}
 	}
 	// Two servers may write to one log in turn.
@@ -70,6 +71,7 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 		if givesUp := r.Once && r.at.Layout == 0 && held.To-held.From >= judgedBytes; !givesUp && len(held.spans()) < mostSpans {
 			c, err = r.readOn()
 		}
+		r.noteFolders()
 		if err != nil || c.more || r.waiting != nil || !r.Once && held.To-held.From > cheapBytes && time.Since(r.judged) < judgeEvery {
 			return c, err
 		}

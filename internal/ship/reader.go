@@ -74,8 +74,8 @@ type reader struct {
 	waiting    *chunk
 	whyWaiting error
 	layoutWait
-	// heldFiles are the open files of the held lines, by the start of each span.
-	heldFiles map[span]*file
+	// heldFiles are the open files of the held lines, by the index of each span.
+	heldFiles map[int]*spanFile
 	receiving
 	total LineCounts
 	// badInARow counts the bad lines since the last good one.

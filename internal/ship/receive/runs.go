@@ -35,14 +35,12 @@ type Run struct {
 
 func (r Run) precedes(next Run) bool { return r.To <= next.From && next.From <= r.To+r.Slack }
 
-// join returns a run together with the next. If that one awaited nothing, as the first that came of a log, neither does the result.
+// join returns a run together with the next.
 func (r Run) join(next Run) Run {
 	next.InBytes = r.InBytes || next.InBytes
 	next.From, next.First = r.From, cmp.Or(r.First, next.First)
 	next.Last = cmp.Or(next.Last, r.Last)
-	if next.HoleSince != 0 {
-		next.HoleSince = r.HoleSince
-	}
+	next.HoleSince = r.HoleSince
 	return next
 }
 
@@ -111,13 +109,17 @@ func (runs Runs) With(s Sorted, timeOf TimeOf, now time.Time) (_ Runs, lost []Ho
 			next.HoleSince = now.Unix()
 		}
 		if before, found := runs.take(next.Log, func(r Run) bool { return r.precedes(next) }); found {
-			next.InBytes, next.HoleSince = next.InBytes || before.fits(next), now.Unix()
+			next.InBytes = next.InBytes || before.fits(next)
 			next = before.join(next)
 		} else if !next.InBytes {
 			runs, next.HoleSince = slices.DeleteFunc(runs, isOfLog), 0
 		}
-		if after, found := runs.take(next.Log, next.precedes); found {
+		// A run that awaits nothing may be an earlier file's, so it is never joined. The lines just before it await nothing either.
+		if after, found := runs.take(next.Log, func(r Run) bool { return r.HoleSince != 0 && next.precedes(r) }); found {
 			next = next.join(after)
+		}
+		if slices.ContainsFunc(runs, func(r Run) bool { return r.HoleSince == 0 && next.precedes(r) && next.Last <= r.Last }) {
+			next.HoleSince = 0
 		}
 		runs = append(runs, next)
 		if len(runs) > mostRuns {

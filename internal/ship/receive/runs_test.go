@@ -96,3 +96,29 @@ func TestWhichOffsetsShowAHole(t *testing.T) {
 		}
 	}
 }
+
+// A run starts in mid-file after an upgrade, or after a hole that was given up.
+func TestALaterFileMayPassTheStartOfARun(t *testing.T) {
+	var requests [][]Record
+	send := func(at int, from, to int64) {
+		line := []byte(fmt.Sprint(at, " ", strings.Repeat("x", 94)))
+		var records []Record
+		for n := from; n < to; n++ {
+			records = append(records, Record{Line: line, Extent: extentOf(1, 100*n, line)})
+		}
+		requests = append(requests, records)
+	}
+	send(1000, 10, 20)
+	send(1000, 5, 10) // out of order
+	send(2000, 0, 5)
+	send(2000, 5, 10)
+	send(2000, 10, 15)
+	send(3000, 0, 3)
+	if holes := holesAfter(requests); len(holes) > 0 {
+		t.Errorf("every line came, but it has the holes %v", holes)
+	}
+	send(4000, 7, 10)
+	if holes := holesAfter(requests); len(holes) != 1 {
+		t.Errorf("one request was dropped, but it has the holes %v", holes)
+	}
+}

@@ -1,0 +1,13 @@
+# Bug 4553: the Collector's example mixed two days at its first start
+
+**Found by** a model testing the fix of bug 4350.
+
+**How it showed.** Totals were exact, but the windows of yesterday's lines stayed incomplete.
+
+**Cause.** The Collector read `access.log.1` and `access.log` at once, so the older lines came late.
+
+**Fix.** The example reads one file at a time, the rotated one first.
+
+**Test.** The real Collector 0.165.0, which CI does not build: two files of 10,000 lines, and a run of rotations, kills and stops with 4,219. All were exact.
+
+**Cost.** The Collector opens each file anew at each poll.
