@@ -326,3 +326,7 @@
 | [4402](4402-named-formats-were-read-loosely.md) | The formats of HAProxy and Caddy were read loosely |
 | [4403](4403-flags-were-not-held-to.md) | A flag gave wrong counts |
 | [4404](4404-labelled-lines-were-dropped-or-merged.md) | Labelled lines were dropped, or merged under a machine's name |
+| [4550](4550-waiting-lines-counted-twice.md) | After copytruncate, waiting lines counted again in place of later ones |
+| [4551](4551-waiting-lines-in-another-folder.md) | Waiting lines were lost when rotation moved their file to another folder |
+| [4552](4552-false-hole-after-an-upgrade.md) | A collector's offsets showed a false hole after an upgrade |
+| [4553](4553-collector-mixed-two-files.md) | The Collector's example mixed two days at its first start |
