@@ -28,13 +28,7 @@ func TestAKillDuringADownloadLeavesTheCountersPartlyCounted(t *testing.T) {
 				fmt.Fprint(conn, "GET http://shop.example/film HTTP/1.0\r\n\r\n")
 				_, err = io.CopyN(io.Discard, conn, takenOfFilm)
 				s.must(err)
-				eventually(t, func() error {
-					busy, _ := os.ReadFile(s.spool + ".busy")
-					if strings.Trim(string(busy), "\x00") == "" && !strings.Contains(read(t, s.spool), `"due":1`) {
-						return errors.New("nothing has noted the download")
-					}
-					return nil
-				})
+				s.awaitNoteOfRequest()
 				if isKilled {
 					s.kill(cache)
 				} else {
@@ -42,16 +36,62 @@ func TestAKillDuringADownloadLeavesTheCountersPartlyCounted(t *testing.T) {
 				}
 				s.start(cache)
 				s.expectCounted(s.serve("after", 10))
-				eventually(t, func() error {
-					answer, err := s.hq.Top(t.Context(), client.Question{By: "requests", K: 10})
-					if err != nil {
-						return err
-					} else if _, marked := answer.PartlyCounted["requests"]; marked != isKilled {
-						return fmt.Errorf("the answer is %+v", answer)
-					}
-					return nil
-				})
+				s.expectMarked(isKilled)
 			})
 		}
 	}
+}
+
+// Nothing starts nginx again, and the request has no reply yet.
+func TestAKillOfNginxWhileARequestWaitsLeavesTheCountersPartlyCounted(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{true, false} {
+		t.Run(fmt.Sprint("killed: ", isKilled), func(t *testing.T) {
+			t.Parallel()
+			silent, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer silent.Close()
+			s := newShop(t, "nginx")
+			s.changeSettings("location / {", "location /waits { proxy_pass http://"+silent.Addr().String()+"; } location / {")
+			s.open()
+			s.expectCounted(s.serve("before", 10))
+			conn, err := net.Dial("tcp", s.address())
+			s.must(err)
+			defer conn.Close()
+			fmt.Fprint(conn, "GET http://shop.example/waits HTTP/1.0\r\n\r\n")
+			s.awaitNoteOfRequest()
+			if isKilled {
+				s.kill("nginx")
+			} else {
+				s.stop("nginx")
+				s.start("nginx")
+				s.expectCounted(s.serve("after", 10))
+			}
+			s.expectMarked(isKilled)
+		})
+	}
+}
+
+func (s *shop) awaitNoteOfRequest() {
+	eventually(s.T, func() error {
+		busy, _ := os.ReadFile(s.spool + ".busy")
+		if strings.Trim(string(busy), "\x00") == "" && !strings.Contains(read(s.T, s.spool), `"due":1`) {
+			return errors.New("nothing has noted the request")
+		}
+		return nil
+	})
+}
+
+func (s *shop) expectMarked(want bool) {
+	eventually(s.T, func() error {
+		answer, err := s.hq.Top(s.Context(), client.Question{By: "requests", K: 10})
+		if err != nil {
+			return err
+		} else if _, marked := answer.PartlyCounted["requests"]; marked != want {
+			return fmt.Errorf("the answer is %+v", answer)
+		}
+		return nil
+	})
 }

@@ -66,6 +66,15 @@ func TestTheShippersReadTheTokenThatJoiningMakes(t *testing.T) {
 	}
 }
 
+// Without tokens, a node asks the kernel over netlink which user is calling.
+func TestEachUnitThatListensMayUseNetlink(t *testing.T) {
+	for _, name := range []string{"ship@", "branch", "coordinator"} {
+		if unit := read(t, "systemd/treetop-"+name+".service"); !strings.Contains(unit, "\nRestrictAddressFamilies=AF_NETLINK\n") {
+			t.Errorf("the unit is:\n%s", unit)
+		}
+	}
+}
+
 // upgraded runs postinst on a machine with some folders in /var, and returns its root.
 func upgraded(t *testing.T, dirs ...string) string {
 	root := t.TempDir()

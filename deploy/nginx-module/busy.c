@@ -1,7 +1,7 @@
 /*
  * A worker that is killed writes no line for its requests under way. So while it has any, it keeps
  * the time in a slot of the file SPOOL.busy, which it has locked. Any worker that finds a time in a
- * slot with no lock, even after nginx's next start, writes a cutoff line for it.
+ * slot with no lock writes a cutoff line for it. So does the spool's keeper, while nginx is down.
  */
 
 #include "treetop.h"
@@ -104,6 +104,7 @@ treetop_busy_open(ngx_conf_t *cf, const ngx_str_t *spool)
 {
     u_char name[NGX_MAX_PATH];
     ngx_pool_cleanup_t *cleanup = ngx_pool_cleanup_add(cf->pool, sizeof(ngx_pool_cleanup_file_t));
+    ngx_file_info_t info;
     ngx_fd_t file;
 
     *ngx_snprintf(name, sizeof(name) - 1, "%V.busy", spool) = '\0';
@@ -112,6 +113,10 @@ treetop_busy_open(ngx_conf_t *cf, const ngx_str_t *spool)
         ngx_conf_log_error(NGX_LOG_WARN, cf, ngx_errno,
                            "treetop: cannot open \"%s\", so a killed worker goes unnoticed", name);
         return file;
+    }
+    /* The keeper is in the spool's group. */
+    if (ngx_file_info(spool->data, &info) == 0 && fchown(file, (uid_t) -1, info.st_gid) == 0) {
+        (void) fchmod(file, 0600 | (info.st_mode & 0060));
     }
     /* The log of cf is that of the earlier settings, which a reload frees before this runs. */
     cleanup->handler = ngx_pool_cleanup_file;

@@ -64,7 +64,7 @@ static ngx_int_t
 preaccess_handler(ngx_http_request_t *r)
 {
     if (is_on && has_client(r)) {
-        treetop_request_note_dropped_reply(r);
+        treetop_request_begin(r);
     }
     return NGX_DECLINED;
 }

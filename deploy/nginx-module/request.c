@@ -28,6 +28,8 @@ typedef struct {
     ngx_http_request_t *r;
     treetop_fetch_t *fetches;
     treetop_try_t *tries;
+    ngx_http_postponed_request_t
+        *background; /* its updates and mirrors, which nginx does not list */
     reply_t reply;
     reply_t part;   /* that of its latest subrequest */
     off_t cached;   /* the size of the cached bodies that the whole reply is made of */
@@ -326,14 +328,43 @@ has_dropped_reply(const ngx_http_upstream_t *u)
            && u->state->header_time != (ngx_msec_t) -1 && !u->header_sent;
 }
 
-/* Notes the tries before a redirect, with the part of such a reply's body that came with its
- * headers. */
-void
-treetop_request_note_dropped_reply(ngx_http_request_t *r)
+static void
+add_background(request_t *t, ngx_http_request_t *r)
 {
-    request_t *t = r->upstream ? find_or_add(r) : NULL;
+    ngx_http_postponed_request_t *p = ngx_palloc(r->pool, sizeof(ngx_http_postponed_request_t));
 
-    if (t) {
+    if (p == NULL) {
+        treetop_spool_lose(NGX_ENOMEM);
+        return;
+    }
+    *p = (ngx_http_postponed_request_t){.request = r, .next = t->background};
+    t->background = p;
+}
+
+/* An update skips the preaccess phase. It is waiting to run when its stale reply begins. */
+static void
+add_update_of(request_t *t, const ngx_http_request_t *r)
+{
+    for (const ngx_http_posted_request_t *p = r->main->posted_requests; p; p = p->next) {
+        if (p->request->background && p->request->parent == r) {
+            add_background(t, p->request);
+        }
+    }
+}
+
+/*
+ * Notes that a request is under way, before it can wait for an origin. After a redirect it notes
+ * the earlier tries, with the part of a dropped reply's body that came with its headers.
+ */
+void
+treetop_request_begin(ngx_http_request_t *r)
+{
+    request_t *t = find_or_add(r);
+
+    if (t && r->background) {
+        add_background(t, r);
+    }
+    if (t && r->upstream) {
         note_tries(t, r, has_dropped_reply(r->upstream));
     }
 }
@@ -365,6 +396,9 @@ treetop_request_reply(ngx_http_request_t *r)
 
     if (u && is_from_cache(r, u)) {
         reply->source = "hit";
+        if (r->cache->background) {
+            add_update_of(t, r);
+        }
         if (!r->header_only && !r->background && !r->subrequest_in_memory) {
             reply->cached = r->cache->length - (off_t) r->cache->body_start;
             t->cached += reply->cached;
@@ -386,11 +420,30 @@ treetop_request_note_status(ngx_http_request_t *r)
     }
 }
 
+/* Notes the tries of some subrequests and of theirs, if their replies have not begun. */
+static void
+note_waiting(request_t *t, const ngx_http_postponed_request_t *p)
+{
+    for (; p; p = p->next) {
+        ngx_http_request_t *r = p->request;
+
+        if (r == NULL) {
+            continue;
+        }
+        if (!r->header_sent && has_asked_upstream(r) && treetop_try_latest(t->tries, r) == NULL) {
+            note_tries(t, r, 0);
+        }
+        note_waiting(t, r->postponed);
+    }
+}
+
 static void
 end_request(request_t *t, ngx_uint_t status)
 {
     t->ended = 1;
     note_tries(t, t->r, 0);
+    note_waiting(t, t->r->postponed);
+    note_waiting(t, t->background);
     write_lines(t, status);
 }
 

@@ -26,7 +26,7 @@ typedef struct treetop_fetch_s treetop_fetch_t;
 void treetop_requests_start(ngx_log_t *log);
 void treetop_requests_stop(void);
 void treetop_requests_cut_off(void);
-void treetop_request_note_dropped_reply(ngx_http_request_t *r);
+void treetop_request_begin(ngx_http_request_t *r);
 void treetop_request_reply(ngx_http_request_t *r);
 void treetop_request_note_status(ngx_http_request_t *r);
 void treetop_request_end(ngx_http_request_t *r);

@@ -14,6 +14,8 @@ type fetch struct {
 	expired, uncacheable answer
 	// hasOthers means that the request made other attempts, which no line describes.
 	hasOthers bool
+	// isAbandoned means that the cache hung up before the origin gave a status. The origin may still have logged a reply.
+	isAbandoned bool
 }
 
 // fetchCounts reports whether the line's fetch adds to a counter in some space, even if it got no byte.
@@ -23,7 +25,7 @@ func (p *Parser) fetchCounts() bool {
 	millis, _ := e.fetchMillis()
 	return e.fetch.status.given && (millis > 0 && slices.Contains(p.measures, fetchTime) ||
 		e.explainsMiss && e.uncacheable != no && slices.Contains(p.measures, uncacheable) ||
-		p.CountsOthers && e.details[originDetail].given && e.fetch.isFirst && (e.fetch.hasOthers || isSuccess(status) || p.countsError(status)))
+		p.CountsOthers && e.details[originDetail].given && e.fetch.isFirst && (e.fetch.hasOthers || e.fetch.isAbandoned || isSuccess(status) || p.countsError(status)))
 }
 
 // valuesOfFetch returns what the line adds to its origin, which gave a status. It is nil unless the line has a fetch.

@@ -31,6 +31,7 @@ func (p *Parser) readNginxModule(format, line string) error {
 	if status := labelledText(labelled, "origin_status"); status.given {
 		cacheable, cache := labelledText(labelled, "origin_cacheable"), labelledText(labelled, "origin_cache").text
 		e.fetch = fetch{status: status, isFirst: cacheable.given, expired: answerOf(cache == "EXPIRED"), uncacheable: answerOf(cacheable.text == "0")}
+		e.fetch.isAbandoned = e.fetch.isFirst && status.text == "000"
 	}
 	if len(fields) > 1 {
 		e.ended = parseTime(fields[1].text)

@@ -21,6 +21,8 @@ type Others struct {
 	keys [item.Spaces]string
 	// ofOrigin, if not nil, takes the place of the line's values in the space of origins.
 	ofOrigin []uint64
+	// lacksReply leaves that space partly counted, though the line adds its time there.
+	lacksReply bool
 }
 
 const (
@@ -57,7 +59,7 @@ func (o *Others) AddTo(b Batch, values []uint64) {
 		case item.Space(of) == item.Origins && o.ofOrigin != nil:
 			added = o.ofOrigin
 		}
-		if key == unknownKey || b.AddOf(name, key, added...) != nil {
+		if key == unknownKey || b.AddOf(name, key, added...) != nil || item.Space(of) == item.Origins && o.lacksReply {
 			b.MarkPartialOf(name)
 		}
 	}
@@ -67,6 +69,10 @@ func (o *Others) AddTo(b Batch, values []uint64) {
 func (o *Others) Append(b []byte) []byte {
 	for _, key := range o.keys[item.Objects+1:] {
 		b = append(binary.AppendUvarint(b, uint64(len(key))), key...)
+	}
+	b = append(b, 0)
+	if o.lacksReply {
+		b[len(b)-1] = 1
 	}
 	for _, value := range o.ofOrigin {
 		b = binary.AppendUvarint(b, value)
@@ -80,6 +86,7 @@ func ReadOthers(b []byte) *Others {
 	for of := item.Objects + 1; of < item.Spaces; of++ {
 		o.keys[of] = string(d.Bytes())
 	}
+	o.lacksReply = d.Uvarint() == 1
 	for len(d.Rest) > 0 {
 		o.ofOrigin = append(o.ofOrigin, d.Uvarint())
 	}
@@ -126,6 +133,7 @@ func (p *Parser) others(object string) (o Others) {
 	} else if d.given && !isEmpty(d.text) && hasStatus && !e.fetch.hasOthers {
 		last := d.text[strings.LastIndexByte(d.text, ' ')+1:] // nginx lists each server that it tried
 		o.keys[item.Origins], o.ofOrigin = e.directory(last)+code(status)+under(status >= 500), p.valuesOfFetch(status)
+		o.lacksReply = e.fetch.isAbandoned
 	}
 	if d := e.details[clientDetail]; d.given && p.CountsPersonal {
 		o.keys[item.Clients] = e.directory(withoutPort(d.text)) + under(false)

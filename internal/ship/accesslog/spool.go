@@ -46,8 +46,6 @@ func (p *Parser) readSpool(line string) error {
 		return p.readSquidSpool(line, squidWidths{url: 7900})
 	case format == "squid2":
 		return p.readSquidSpool(line, squidWidths{squidURLBytes, 96, 64, 256})
-	case format == "squid3":
-		return p.readSquidSpool(line, squidWidths{squidURLBytes, 96, 110, 380})
 	}
 	return errUnfit
 }

@@ -49,6 +49,7 @@ func (p *Parser) readSquidSpool(line string, widths squidWidths) error {
 	if !isEmpty(e.details[originDetail].text) && e.outcome != tunneled {
 		// An origin that gave no reply has Squid's error.
 		e.fetch.status, e.fetch.isFirst = some(cmp.Or(strings.Trim(originStatus, "-"), status)), true
+		e.fetch.isAbandoned = strings.Trim(e.fetch.status.text, "0") == ""
 		e.fetch.expired, e.fetch.uncacheable = e.expired, e.uncacheable
 	}
 	if len(e.url) >= widths.url {
@@ -64,6 +65,8 @@ func (e *entry) takeSquidsLabels(text string, widths squidWidths) {
 	for word := range strings.FieldsSeq(text) {
 		label, value, _ := strings.Cut(word, "=")
 		switch d := slices.Index(detailWords[:], label); {
+		case word == "v=3": // it comes before the fields that it widens
+			widths.contentType, widths.agent = 110, 380
 		case label == "origin" && strings.HasPrefix(value, "-:"):
 			e.details[originDetail] = some("")
 		case d >= 0:

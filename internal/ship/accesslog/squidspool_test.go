@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -33,19 +34,27 @@ func TestAQuestionToSquidsManagerIsNoTraffic(t *testing.T) {
 }
 
 func TestATextThatSquidHasCutIsNoKey(t *testing.T) {
-	for _, c := range []struct{ format, field, value, lacks string }{
-		{"squid2", "type", strings.Repeat("a", 63), ""},
-		{"squid2", "type", strings.Repeat("a", 64), "type"},
-		{"squid2", "type", "a;" + strings.Repeat("b", 62), ""},
-		{"squid3", "type", strings.Repeat("a", 64), ""},
-		{"squid3", "type", strings.Repeat("a", 110), ""}, // a key has less
-		{"squid2", "agent", strings.Repeat("%20a", 64), "agent"},
-		{"squid3", "agent", strings.Repeat("%20a", 95), "agent"},
-		{"squid3", "agent", strings.Repeat("a", 380), ""},
+	for _, c := range []struct{ version, field, value, lacks string }{
+		{"", "type", strings.Repeat("a", 63), ""},
+		{"", "type", strings.Repeat("a", 64), "type"},
+		{"", "type", "a;" + strings.Repeat("b", 62), ""},
+		{"v=3 ", "type", strings.Repeat("a", 64), ""},
+		{"v=3 ", "type", strings.Repeat("a", 110), ""}, // a key has less
+		{"", "agent", strings.Repeat("%20a", 64), "agent"},
+		{"v=3 ", "agent", strings.Repeat("%20a", 95), "agent"},
+		{"v=3 ", "agent", strings.Repeat("a", 380), ""},
 	} {
-		line := strings.NewReplacer("squid2", c.format, "url=", c.field+"="+c.value+" url=").Replace(squid2Hit)
+		line := strings.NewReplacer(" id=", " "+c.version+"id=", "url=", c.field+"="+c.value+" url=").Replace(squid2Hit)
 		if got := countOthers(t, Rules{Counters: Measures}, line); got.partial[c.field] != (c.lacks != "") {
 			t.Errorf("%s gives %v, and lacks %v", line, got.rows, got.partial)
 		}
+	}
+}
+
+// A shop that goes back to 0.3.0 keeps Squid's settings. That release passes over new labels, but not new formats.
+func TestSquidsSettingsWriteAFormatThatTheLastReleaseReads(t *testing.T) {
+	settings, err := os.ReadFile("../../../deploy/caches/squid.conf")
+	if err != nil || !strings.Contains(string(settings), "tgtreetop squid2 %ts.%03tu %.32rm %>Hs %<Hs %Ss %<st %<sh %<bs %#.64{Content-Range}<h v=3 ") {
+		t.Errorf("the settings are (%v):\n%s", err, settings)
 	}
 }

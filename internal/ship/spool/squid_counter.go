@@ -50,9 +50,10 @@ type SquidAnswer struct {
 	NamedFromStart, NamedNow bool
 	// Last says that the run is about to be stopped, and that the next will be asked at its start.
 	Last bool
-	// UnderWay is how many requests had yet to end just before the time Listed, unless that is zero.
+	// Listed says that Squid has listed its open requests. UnderWay of those had begun by the time BegunBy.
+	Listed   bool
 	UnderWay int64
-	Listed   time.Time
+	BegunBy  time.Time
 }
 
 // A SquidState says whether Squid answered, or why not.
@@ -179,7 +180,7 @@ func (f *file) settleDue(open int64) (loss Cause, err error) {
 		_, err = f.countLines(f.end, time.Time{})
 		c.At = at
 	}
-	if err == nil && c.Due > open && (c.Stopped || f.appendCutOff(time.UnixMilli(c.DueBy)) != nil) {
+	if err == nil && c.Due > open && (c.Stopped || f.appendCutOff(time.UnixMilli(max(c.DueBy, c.Asked*1000))) != nil) {
 		loss = Unlogged
 	}
 	return loss, err
@@ -234,7 +235,7 @@ func (f *file) compareCount(a SquidAnswer, asked time.Time, end int64) (loss Cau
 	if err != nil {
 		return "", false, err
 	}
-	if !a.Listed.IsZero() && !c.Stopped {
+	if a.Listed && !c.Stopped {
 		unlogged, err := f.settleDue(a.UnderWay)
 		if err != nil {
 			return "", false, err
@@ -242,7 +243,7 @@ func (f *file) compareCount(a SquidAnswer, asked time.Time, end int64) (loss Cau
 		loss, c.Due, c.DueBy = cmp.Or(loss, unlogged), 0, 0
 	}
 	if a.UnderWay > 0 && (a.Last || !c.Stopped) {
-		c.Due, c.DueBy = a.UnderWay, a.Listed.UnixMilli()+1 // a line's times are rounded
+		c.Due, c.DueBy = a.UnderWay, a.BegunBy.UnixMilli()+1 // a line's times are rounded
 	}
 	during, err := f.countLines(f.end, since)
 	if err != nil {

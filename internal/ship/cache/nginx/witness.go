@@ -99,6 +99,7 @@ func (w *workerWitness) look() error {
 	}
 	workers := localWorkers()
 	note, err := w.learn(workers)
+	err = errors.Join(err, w.locks.ReportKilled())
 	verdicts, isNew, lacks := map[nginxWorker]bool{}, false, false
 	for _, worker := range workers {
 		isOurs := worker.settings == note.Settings || note.Settings == Settings && worker.inService

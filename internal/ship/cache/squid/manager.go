@@ -22,6 +22,9 @@ import (
 // out of its count.
 const managerPatience = 4 * time.Second
 
+// longRequest is the age from which an open request is expected to leave a line.
+const longRequest = 100 * time.Millisecond
+
 const managerPath = "/squid-internal-mgr/"
 
 // errManagerRefuses is the cause of each reply that has no count.
@@ -87,26 +90,43 @@ func getPage(ctx context.Context, address, page string) (*http.Response, error) 
 	return transport.RoundTrip(request)
 }
 
-// requestsUnderWay counts those that the manager lists, apart from questions to itself, and says
-// when it had done so. That time is zero if the page was refused or cut short.
-func requestsUnderWay(ctx context.Context, address string) (n int64, listed time.Time) {
+// listRequests notes in an answer how many requests the manager lists, apart from questions to itself.
+// It notes nothing if the page was refused or cut short.
+//
+// The line of any request that began by BegunBy passes for that of a listed one, and a busy Squid ends many
+// short requests while it is asked. So only long ones are counted, except before a stop, when each needs a line.
+func listRequests(ctx context.Context, address string, a *spool.SquidAnswer) {
 	ctx, cancel := context.WithTimeout(ctx, managerPatience)
 	defer cancel()
 	reply, err := getPage(ctx, address, "active_requests")
 	if err != nil {
-		return 0, time.Time{}
+		return
 	}
 	defer reply.Body.Close()
+	var all, long int64
+	var isVisitors bool
+	var lastLongStart float64
 	lines := bufio.NewScanner(reply.Body)
 	for lines.Scan() {
-		if strings.HasPrefix(lines.Text(), "uri ") && !strings.Contains(lines.Text(), managerPath) {
-			n++
+		var start, age float64
+		if line := lines.Text(); strings.HasPrefix(line, "uri ") {
+			if isVisitors = !strings.Contains(line, managerPath); isVisitors {
+				all++
+			}
+		} else if isVisitors && strings.HasPrefix(line, "start ") {
+			// An age is negative after the clock was set back.
+			if _, err := fmt.Sscanf(line, "start %f (%f", &start, &age); err == nil && (age >= longRequest.Seconds() || age < 0) {
+				long, lastLongStart = long+1, max(lastLongStart, start)
+			}
 		}
 	}
 	if lines.Err() != nil || reply.StatusCode != http.StatusOK {
-		return 0, time.Time{}
+		return
 	}
-	return n, time.Now()
+	a.Listed, a.UnderWay, a.BegunBy = true, long, time.UnixMilli(int64(lastLongStart*1000)+1)
+	if a.Last {
+		a.UnderWay, a.BegunBy = all, time.Now()
+	}
 }
 
 // askManager returns Squid's count of requests.

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -61,5 +63,74 @@ func TestOnlyASquidThatLeaksIsAskedSeldom(t *testing.T) {
 		if questions.Load() != c.questions {
 			t.Errorf("%+v: it was asked %d times", c, questions.Load())
 		}
+	}
+}
+
+// isMarkedAfter reports whether a spool gets a cutoff line. Its Squid ends a short request during each question, and
+// has a download and a new request open. Then it logs the download, or is killed, and starts again.
+func isMarkedAfter(t *testing.T, version string, isKilled bool) bool {
+	w := countWitness{SquidWitness: spool.SquidWitness{Path: t.TempDir() + "/a.spool"}, namedNow: true}
+	defer w.Close()
+	_, err := spool.Keep(w.Path, 1<<20)
+	file, unopened := os.OpenFile(w.Path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil || unopened != nil {
+		t.Fatal(err, unopened)
+	}
+	defer file.Close()
+	download := time.Now().Add(-8 * time.Second)
+	log := func(began time.Time) {
+		now := time.Now()
+		fmt.Fprintf(file, "%ssquid2 %.3f GET 200 - TCP_HIT 9 5 - - id=1/%d ms=%d url=http://shop/a .\n",
+			spool.LineStart, float64(now.UnixMilli())/1000, now.UnixNano(), now.Sub(began).Milliseconds())
+	}
+	var isNextRun atomic.Bool
+	manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "Squid Object Cache: Version %s\n", version)
+		started := download.Add(-time.Hour)
+		if isNextRun.Load() {
+			started = time.Now()
+		} else {
+			log(time.Now())
+			log(time.Now())
+			for _, began := range []time.Time{download, time.Now()} {
+				fmt.Fprintf(w, "uri http://shop/a\nstart %.6f (%f seconds ago)\n", float64(began.UnixMicro())/1e6, time.Since(began).Round(time.Second).Seconds())
+			}
+		}
+		if r.URL.Path == managerPath+"info" {
+			fmt.Fprintf(w, "Start Time:\t%s\n\tNumber of HTTP requests received:\t0\n\tUP Time:\t%.3f seconds\n",
+				started.UTC().Format(http.TimeFormat), time.Since(started).Seconds())
+		}
+	}))
+	defer manager.Close()
+	w.where.Address = manager.Listener.Addr().String()
+	_, err = w.compare(t.Context())
+	if !isKilled {
+		log(download)
+	}
+	isNextRun.Store(true)
+	_, later := w.compare(t.Context())
+	text, unread := os.ReadFile(w.Path)
+	if err := errors.Join(err, later, unread); err != nil {
+		t.Fatal(err)
+	}
+	return strings.Contains(string(text), spool.LineStart+"cutoff ")
+}
+
+func TestShortRequestsHideNoDownloadThatAKillCutsOff(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{true, false} {
+		if isMarkedAfter(t, "6.13", isKilled) != isKilled {
+			t.Errorf("with a kill: %t, the spool has a cutoff line: %t", isKilled, !isKilled)
+		}
+	}
+}
+
+func TestAKillOfASquid5WithSeveralWorkersLeavesAMark(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 4175, "no cutoff line") {
+		return
+	}
+	if !isMarkedAfter(t, "5.7", true) {
+		t.Error("the spool has no cutoff line")
 	}
 }

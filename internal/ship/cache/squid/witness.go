@@ -154,9 +154,9 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 		}
 		a.NamedNow, a.Last = w.namedNow, w.last
 		if began := time.Now(); a.State == spool.Answered && (a.Last || !a.leaks && began.After(w.nextListing)) {
-			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address)
+			listRequests(ctx, w.where.Address, &a.SquidAnswer)
 			w.nextListing = began.Add(min(restPerListing*time.Since(began), longestListingRest))
-			if a.Listed.IsZero() {
+			if !a.Listed {
 				w.nextListing = began.Add(time.Minute) // each refusal may be a line in Squid's cache.log
 			}
 		}
