@@ -110,7 +110,8 @@ func listRequests(ctx context.Context, address string, a *spool.SquidAnswer) {
 	for lines.Scan() {
 		var start, age float64
 		if line := lines.Text(); strings.HasPrefix(line, "uri ") {
-			if isVisitors = !strings.Contains(line, managerPath); isVisitors {
+			isVisitors = !strings.Contains(line, managerPath)
+			if isVisitors {
 				all++
 			}
 		} else if isVisitors && strings.HasPrefix(line, "start ") {

@@ -92,8 +92,8 @@ func isMarkedAfter(t *testing.T, version string, isKilled bool) bool {
 		} else {
 			log(time.Now())
 			log(time.Now())
-			for _, began := range []time.Time{download, time.Now()} {
-				fmt.Fprintf(w, "uri http://shop/a\nstart %.6f (%f seconds ago)\n", float64(began.UnixMicro())/1e6, time.Since(began).Round(time.Second).Seconds())
+			for age, began := range map[float64]time.Time{8: download, 0.001: time.Now()} {
+				fmt.Fprintf(w, "uri http://shop/a\nstart %.6f (%f seconds ago)\n", float64(began.UnixMicro())/1e6, age)
 			}
 		}
 		if r.URL.Path == managerPath+"info" {
