@@ -93,3 +93,30 @@ func TestAnAbandonedPartSavesOnlyWhatVarnishSent(t *testing.T) {
 	s.abandon("/page/page/film")
 	s.expectFilmSaved(takenOfFilm/2, false)
 }
+
+// The fetch adds to no counter, so its batch has nothing but the mark.
+func TestALoneFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	s := newShop(t, "nginx")
+	s.changeSettings("location / {", "location /waits { proxy_cache off; proxy_pass http://"+silent.Addr().String()+"; } location / {")
+	s.open()
+	s.expectCounted(s.serve("before", 10))
+	conn, err := net.Dial("tcp", s.address())
+	s.must(err)
+	fmt.Fprint(conn, "GET http://shop.example/waits HTTP/1.0\r\n\r\n")
+	s.awaitNoteOfRequest()
+	conn.Close()
+	eventually(t, func() error {
+		answer, err := s.hq.Top(t.Context(), client.Question{By: "requests", Of: "origin"})
+		if err == nil && len(answer.PartlyCounted) == 0 {
+			err = fmt.Errorf("the answer is %+v", answer)
+		}
+		return err
+	})
+	s.expectMarked(false)
+}

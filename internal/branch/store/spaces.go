@@ -57,7 +57,7 @@ func (b *Batch) finishSpaces() (withheld spaces.Set) {
 		b.digests.Join(b.otherDigests)
 	}
 	// A batch that stands for no traffic neither names a space nor leaves one out.
-	if b.others != nil && (b.Len() > 0 || b.partial != 0) {
+	if b.others != nil && (b.Len() > 0 || b.partial != 0 || b.others.HasPartial()) {
 		b.parts, withheld = b.others.Finish(b.store.expiredAt(0) != window.AllExpired)
 		b.others = nil
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** The cache hangs up on the origin before any status comes, so the fetch was no request. One origin then logs 499 and another 200, and the cache cannot know which. The module met a subrequest only at its headers.
 
-**Fix.** Such a fetch leaves the origins partly counted, and still adds its time under the status 000. At a request's end, the module also looks at the subrequests that were still waiting: slices, includes, updates and mirrors.
+**Fix.** Such a fetch leaves the origins partly counted, and still adds its time under the status 000. At a request's end, the module also looks at the subrequests that were still waiting: slices, includes, updates and mirrors. On a real shop that was not enough: the branch dropped a space's mark if its batch had no counts, and now keeps it.
 
-**Test.** `accesslog.TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`.
+**Test.** `accesslog.TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`, and `deploy.TestALoneFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`.
 
 **Cost.** Where clients often leave before a slow origin answers, `--of origin` is often partly counted. No other space is.

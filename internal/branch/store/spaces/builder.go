@@ -65,6 +65,16 @@ func (b *Builder) Name(of item.Space, named, partial item.CounterSet) {
 	b.spaces[of].named, b.spaces[of].partial = named, partial
 }
 
+// HasPartial reports whether the batch has only part of its traffic in some space.
+func (b *Builder) HasPartial() bool {
+	for of := range b.spaces {
+		if b.spaces[of].partial != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *building) sort(room int) {
 	if s.pending == nil {
 		return
