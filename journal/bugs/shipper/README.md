@@ -330,3 +330,9 @@
 | [4551](4551-waiting-lines-in-another-folder.md) | Waiting lines were lost when rotation moved their file to another folder |
 | [4552](4552-false-hole-after-an-upgrade.md) | A collector's offsets showed a false hole after an upgrade |
 | [4553](4553-collector-mixed-two-files.md) | The Collector's example mixed two days at its first start |
+| [4170](4170-going-back-lost-squids-requests.md) | Going back lost Squid's requests |
+| [4171](4171-a-killed-nginx-still-left-no-mark.md) | A killed nginx still left no mark |
+| [4172](4172-short-requests-hid-squids-kill.md) | Short requests hid Squid's kill |
+| [4173](4173-a-restart-after-a-slow-compile-was-a-gap.md) | A restart after a slow compile was a gap |
+| [4174](4174-abandoned-fetches-were-missing-from-the-origins.md) | Abandoned fetches were missing from the origins |
+| [4175](4175-a-killed-squid-5-with-several-workers-leaves-no-mark-open.md) | A killed Squid 5 with several workers leaves no mark (open) |
