@@ -17,20 +17,26 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/fernway/treetop/internal/sys/durable"
+	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 )
 
-// lookupPatience is how long a dial waits for DNS if it has addresses to fall back on. A slower answer serves the next dial.
-const lookupPatience = time.Second
+// A dial waits lookupPatience for DNS if it has addresses to fall back on, and proxyPatience
+// if it has only a proxy, which needs none. A slower answer serves the next dial.
+const lookupPatience, proxyPatience = time.Second, 2 * time.Second
 
-// An addressBook has the addresses at which a branch has reached each coordinator, for when DNS is
-// down. A wrong one can only fail, since a coordinator proves itself by its certificate.
+var errSlowDNS = errors.New("DNS has not answered yet")
+
+// An addressBook has the addresses at which a branch has reached each coordinator and proxy, for when
+// DNS is down. A wrong one can only fail, since a coordinator proves itself by its certificate.
 type addressBook struct {
 	// file keeps reached, as JSON, unless it is "".
 	file    string
 	log     *slog.Logger
 	lookUp  func(ctx context.Context, hostPort string) ([]netip.AddrPort, error)
 	lookups singleflight.Group
+	// streams, if set, knows which names a proxy looks up.
+	streams *stream.Dialer
 
 	mu sync.Mutex
 	// latest has what DNS last said of each HOST:PORT.
@@ -60,6 +66,13 @@ func openAddressBook(file string, log *slog.Logger) *addressBook {
 	if err != nil || b.reached == nil {
 		b.reached = map[string]addressEntry{}
 	}
+	return b
+}
+
+// unsavedAddressBook returns a book that has no file.
+func unsavedAddressBook(streams *stream.Dialer) *addressBook {
+	b := openAddressBook("", slog.New(slog.DiscardHandler))
+	b.streams = streams
 	return b
 }
 
@@ -108,6 +121,8 @@ func (b *addressBook) resolve(ctx context.Context, hostPort string) ([]netip.Add
 	known := b.known(hostPort)
 	if len(known) > 0 {
 		impatient = time.After(lookupPatience)
+	} else if b.streams != nil && b.streams.HasProxy(hostPort) {
+		impatient = time.After(proxyPatience)
 	}
 	select {
 	case a := <-answer:
@@ -115,6 +130,9 @@ func (b *addressBook) resolve(ctx context.Context, hostPort string) ([]netip.Add
 			return a.Val.([]netip.AddrPort), a.Err
 		}
 	case <-impatient:
+		if len(known) == 0 {
+			return nil, errSlowDNS
+		}
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -155,6 +173,25 @@ func (b *addressBook) remember(hostPort string, route udp.Route) {
 	if err := durable.Replace(b.file, text); err != nil {
 		b.log.Warn("cannot note the coordinator's addresses, so a restart needs DNS", "error", err)
 	}
+}
+
+// LastProxy returns the address at which the proxy at HOST:PORT last opened a stream.
+func (b *addressBook) LastProxy(hostPort string) (_ netip.AddrPort, ok bool) {
+	if known := b.known(hostPort); len(known) > 0 {
+		return known[0], true
+	}
+	return netip.AddrPort{}, false
+}
+
+// NoteProxy notes that address.
+func (b *addressBook) NoteProxy(hostPort string, addr netip.AddrPort) {
+	if isLiteral(hostPort) {
+		return
+	}
+	b.mu.Lock()
+	b.latest[hostPort] = []netip.AddrPort{addr}
+	b.mu.Unlock()
+	b.remember(hostPort, udp.Route{Remote: addr})
 }
 
 // update returns the file's new text, or nil if the old will do.

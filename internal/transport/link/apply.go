@@ -104,6 +104,8 @@ type applicant struct {
 	streams *stream.Dialer
 	// payer, if set, has the share that it keeps to.
 	payer *target
+	// addresses may be nil.
+	addresses *addressBook
 }
 
 func (a applicant) pay(wire int) {
@@ -113,11 +115,10 @@ func (a applicant) pay(wire int) {
 }
 
 func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	var book *addressBook
 	if payer, ok := ctx.Value(payerKey{}).(*target); ok {
-		a.payer, book = payer, payer.addresses
+		a.payer, a.addresses = payer, payer.addresses
 	}
-	addrs, err := book.resolve(ctx, addr)
+	addrs, err := a.addresses.resolve(ctx, addr)
 	for _, to := range addrs {
 		reply, err = a.applyAt(ctx, udp.Route{Remote: to}, config, request)
 		if err == nil || ctx.Err() != nil {
@@ -144,7 +145,7 @@ func (a applicant) findFallback(ctx context.Context, addr string, addrs []netip.
 	if !errors.Is(err, ErrNoUDP) {
 		return to, err
 	}
-	return dialStream(ctx, a.streams, a.pay, addr, addrs)
+	return dialStream(ctx, a.streams, a.addresses, a.pay, addr, addrs)
 }
 
 // dial returns a connection, and what closes its socket.
@@ -233,7 +234,7 @@ type payerKey struct{}
 
 // WithinShare returns a context whose applications keep to the share of the slowest link. It is for a process that makes no dials.
 func WithinShare(ctx context.Context) context.Context {
-	return (&dialer{origin: time.Now()}).paying(ctx)
+	return (&dialer{origin: time.Now(), addresses: unsavedAddressBook(stream.FromEnvironment(os.Getenv))}).paying(ctx)
 }
 
 func (d *dialer) paying(ctx context.Context) context.Context {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -26,8 +27,9 @@ const (
 	typeFirstHalf
 	typeSecondHalf
 
-	// A half waits for the other until between one and two times keptHalves more have come.
-	keptHalves = 4096
+	// A half waits for the other until between one and two times keptHalves more have come, or halfLasts has
+	// passed once or twice. One that stayed for longer would be joined to a new half when its number recurs.
+	keptHalves, halfLasts = 4096, 3 * time.Second
 	// A fleet that connects at once is answered within a few seconds. A flood draws 25 Mb/s.
 	echoesPerSecond = 2500
 )
@@ -43,6 +45,7 @@ type carrier struct {
 	// mu guards the halves that wait for their others.
 	mu           sync.Mutex
 	newer, older map[halfID][]byte
+	newerSince   time.Time
 }
 
 type halfID struct {
@@ -105,6 +108,7 @@ func (c *carrier) join(id halfID, part []byte) []byte {
 	other := halfID{id.from, id.number, typeFirstHalf + typeSecondHalf - id.kind}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.ageHalves()
 	for _, halves := range []map[halfID][]byte{c.newer, c.older} {
 		if half, ok := halves[other]; ok {
 			delete(halves, other)
@@ -114,11 +118,19 @@ func (c *carrier) join(id halfID, part []byte) []byte {
 			return append(half, part...)
 		}
 	}
-	if c.newer == nil || len(c.newer) >= keptHalves {
-		c.newer, c.older = map[halfID][]byte{}, c.newer
-	}
 	c.newer[id] = slices.Clone(part)
 	return nil
+}
+
+// ageHalves drops the halves that have waited for too long. It is called with mu.
+func (c *carrier) ageHalves() {
+	age := time.Since(c.newerSince)
+	if age >= 2*halfLasts {
+		c.newer = nil
+	}
+	if age >= halfLasts || len(c.newer) >= keptHalves {
+		c.newer, c.older, c.newerSince = map[halfID][]byte{}, c.newer, time.Now()
+	}
 }
 
 // streamRoute returns the route of the packets on a stream.

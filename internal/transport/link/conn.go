@@ -86,8 +86,7 @@ func (c *Conn) Retire() {
 	now := c.enter()
 	defer c.leave(now)
 	c.retired = true
-	limit := time.AfterFunc(drainLimit, func() { c.close(protocol.CodeReplaced, reasonReplaced) })
-	context.AfterFunc(c.ctx, func() { limit.Stop() })
+	go c.drain(protocol.CodeReplaced, reasonReplaced)
 }
 
 // Pulse returns when the branch last sent anything, and the Silent of Stats without the cost of the rest. It takes no lock.

@@ -128,9 +128,11 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 	// The odometers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
 	now := time.Now()
 	origin := now.Add(-time.Duration(now.Nanosecond()))
+	addresses := openAddressBook(config.AddressFile, config.Logger)
+	addresses.streams = config.streams
 	return &dialer{
 		config: config, openSocket: openSocket, tls: tls, origin: origin, metrics: newMetrics(config.Registerer),
-		addresses: openAddressBook(config.AddressFile, config.Logger), dialsChanged: make(chan struct{}, 1),
+		addresses: addresses, dialsChanged: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -191,7 +193,7 @@ type target struct {
 
 func (t *target) closeSocket() {
 	if t.mux != nil {
-		t.choice.setSocket(nil)
+		t.choice.setSocket(nil, nil)
 		_ = errors.Join(t.mux.close("the branch is stopping"), t.transport.Close())
 		t.mux, t.transport = nil, nil
 	}
@@ -273,19 +275,18 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 }
 
 // retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise
-// after drainLimit. The coordinator usually closes it before that, when its last call ends.
+// once it has drained. The coordinator usually closes it before that, when its last call ends.
 func retire(s *server) {
 	select {
 	case <-s.ctx.Done():
 	case <-time.After(revivesWithin):
 	}
-	if !s.quiet() {
-		select {
-		case <-s.ctx.Done():
-		case <-time.After(drainLimit):
-		}
+	const reason = "the branch has renewed its connection"
+	if s.quiet() {
+		s.close(protocol.CodeClosed, reason)
+	} else {
+		s.drain(protocol.CodeClosed, reason)
 	}
-	s.close(protocol.CodeClosed, "the branch has renewed its connection")
 }
 
 // backoff returns how long to wait after a connection or a dial has ended with err. A coordinator that has no room
@@ -349,12 +350,12 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		return nil, err
 	}
 	if t.mux == nil {
-		socket, err := t.openSocket()
+		socket, err := udp.OpenMovable(t.openSocket)
 		if err != nil {
 			return nil, err
 		}
 		carrier := &carrier{Socket: udp.Plain{PacketConn: socket}, echoed: t.echoed}
-		t.choice.setSocket(carrier)
+		t.choice.setSocket(carrier, socket)
 		t.mux = newMux(carrier, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
 	}

@@ -169,3 +169,18 @@ func (e *endpoint) write(p protocol.Packet, to udp.Route) {
 	e.mux.socket.Send(packet, to)
 	e.metrics.sent.Add(float64(len(packet) + to.HeaderBytes()))
 }
+
+// drain closes a connection that has been replaced, once its calls have stood still for drainLimit.
+func (e *endpoint) drain(code int, reason string) {
+	for wait := drainLimit; wait > 0; {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		now := e.enter()
+		wait = e.end.LastCarried() + drainLimit - now
+		e.mu.Unlock()
+	}
+	e.close(code, reason)
+}

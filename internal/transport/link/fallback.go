@@ -41,8 +41,9 @@ type choice struct {
 	found udp.Route
 	// interrupt ends the present dial, or the wait for the next.
 	interrupt context.CancelFunc
-	// socket is the target's, or nil between dials.
+	// socket is the target's, and port is what that rests on. They are nil between dials.
 	socket *carrier
+	port   *udp.Movable
 	// current is the connection, which was made at since. If it is nil, one has been dialled for since then,
 	// unless that is zero too.
 	current *server
@@ -78,10 +79,20 @@ func (c *choice) hold(s *server) {
 	}
 }
 
-func (c *choice) setSocket(socket *carrier) {
+func (c *choice) setSocket(socket *carrier, port *udp.Movable) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.socket = socket
+	c.socket, c.port = socket, port
+}
+
+// movePort gives the next echoes a new port, if the target's connection is on a stream. A NAT or a
+// router may send one flow nowhere for as long as it is used, and the echoes alone would keep it in use.
+func (c *choice) movePort() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.port != nil && c.current != nil && c.transport == udp.TransportTCP {
+		c.port.Move()
+	}
 }
 
 // change has the next dial take a route, and begin at once. A zero route only drops the last.
@@ -126,7 +137,7 @@ func (t *target) nextRoute(ctx context.Context) (to udp.Route, addresses int, er
 
 func (t *target) openStream(ctx context.Context) (udp.Route, error) {
 	addrs, noAddress := t.addresses.resolve(ctx, t.addr) // a proxy needs none
-	to, err := dialStream(ctx, t.config.streams, t.pay, t.addr, addrs)
+	to, err := dialStream(ctx, t.config.streams, t.addresses, t.pay, t.addr, addrs)
 	if err != nil {
 		err = errors.Join(errNoStream, noAddress, err)
 	}
@@ -172,6 +183,8 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 		best, err := t.look(ctx, current, transport)
 		looked, confirmed = time.Now(), err == nil && best.Transport() == transport
 		switch {
+		case errors.Is(err, ErrNoUDP):
+			t.choice.movePort()
 		case err == nil && (!confirmed || best.Stream != nil):
 			log.Info("changing the transport", "from", transport, "to", best.Transport())
 			t.choice.change(best)

@@ -42,7 +42,7 @@ var (
 // DefaultShare is the part of a link that Treetop takes unless told otherwise.
 const DefaultShare = 0.5
 
-// drainLimit is how long a connection that has been replaced stays open for the calls that it still has.
+// drainLimit is how long a connection that has been replaced stays open for calls of which nothing comes or goes.
 const drainLimit = 5 * time.Minute
 
 // A Knocker is a Handler that may have news while its coordinator is not calling.

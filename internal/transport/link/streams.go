@@ -43,13 +43,16 @@ func (l *Listener) ServeStream(tcp net.Conn, secured, admitted func()) {
 	l.mux.readStream(s)
 }
 
-// dialStream returns the route of a new stream, whose dial it tells pay of. The dialer may be nil.
-func dialStream(ctx context.Context, dialer *stream.Dialer, pay func(wire int), addr string, addrs []netip.AddrPort) (udp.Route, error) {
+// dialStream returns the route of a new stream, whose dial it tells pay of. The dialer and the book may be nil.
+func dialStream(ctx context.Context, dialer *stream.Dialer, book *addressBook, pay func(wire int), addr string, addrs []netip.AddrPort) (udp.Route, error) {
 	if dialer == nil {
 		return udp.Route{}, errors.ErrUnsupported
 	}
 	paying := *dialer
 	paying.Pay = pay
+	if book != nil {
+		paying.Proxies = book
+	}
 	s, _, err := paying.Dial(ctx, addr, addrs)
 	if err != nil {
 		return udp.Route{}, err

@@ -221,7 +221,7 @@ func (c *Caller) Moved(now time.Duration) {
 }
 
 func (c *Caller) gather(now time.Duration, p piece, wire int) error {
-	c.lastSign = now
+	c.lastSign, c.lastGathered = now, now
 	if p.flags.priority() != Exempt {
 		c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
 	}

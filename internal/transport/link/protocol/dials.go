@@ -45,8 +45,14 @@ func (s *Site) DialRoom(now time.Duration, first bool) int {
 	return int(max(room, leastDials-dials))
 }
 
+// allowance returns the bytes that the share allows in a window. A fall of the rate says nothing of a line that has
+// died since, and no test can take it back without a connection. So such a line is dialled as by a new process.
 func (s *Site) allowance() float64 {
-	return cmp.Or(s.share, assumedShare) * cmp.Or(s.up.rate, slowestRate) * ShareWindow.Seconds()
+	rate := cmp.Or(s.up.rate, slowestRate)
+	if s.timedOut && len(s.up.ends) == 0 {
+		rate = max(rate, min(s.up.usual, slowestRate))
+	}
+	return cmp.Or(s.share, assumedShare) * rate * ShareWindow.Seconds()
 }
 
 // Overdrawn reports whether handshakes have taken their part of the way down. DialRoom counts only

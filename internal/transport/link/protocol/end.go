@@ -118,6 +118,7 @@ type End struct {
 	lastQueued    time.Duration // a message was queued
 	lastBrief     time.Duration // a question's brief message was
 	lastPiece     time.Duration // a piece of a message left
+	lastGathered  time.Duration // a piece of a message came
 	lastStarved   time.Duration // a piece of a starved message left that is no question's
 	lastHeard     time.Duration // any packet came
 	lastAnswered  time.Duration // a packet of ours was acknowledged
@@ -152,6 +153,9 @@ func (e *End) Err() error { return e.err }
 
 // LastHeard returns when the other end last sent anything.
 func (e *End) LastHeard() time.Duration { return e.lastHeard }
+
+// LastCarried returns when a piece of a message last came or left.
+func (e *End) LastCarried() time.Duration { return max(e.lastPiece, e.lastGathered) }
 
 // slowed reports whether this end's way delivers far less than usual.
 func (e *End) slowed(now time.Duration) bool { return e.way.slowed() || e.path.lossy(now) }

@@ -35,6 +35,8 @@ type Site struct {
 	// servers has the open connections, admitted or not. They have sent unescorted bytes in bulk since the last escort.
 	servers    []*Server
 	unescorted int
+	// timedOut means that the last admitted connection to end did so for want of an answer.
+	timedOut bool
 	// share is the last that a coordinator gave, or 0.
 	share float64
 	// Handshakes are taken to have drawn so many bytes down the link, and dialled more that are yet to be reported.
@@ -119,6 +121,9 @@ func (s *Server) stop() {
 		j.end()
 	}
 	s.jobs = nil
+	if s.Admitted() {
+		s.site.timedOut = errors.Is(s.err, errIdle)
+	}
 	s.site.servers = slices.DeleteFunc(s.site.servers, func(other *Server) bool { return other == s })
 }
 
@@ -142,6 +147,7 @@ func (s *Server) receive(now time.Duration, f frame, wire int) error {
 }
 
 func (s *Server) gather(now time.Duration, p piece, wire int) error {
+	s.lastGathered = now
 	if p.flags.priority() != Exempt {
 		s.site.down.at(now).spent += float64(wire)
 	}

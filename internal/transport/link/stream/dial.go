@@ -58,6 +58,27 @@ type Dialer struct {
 	Connect func(ctx context.Context, addr string) (net.Conn, error)
 	// Pay, if set, is told of the wire bytes that a dial sends.
 	Pay func(wire int)
+	// Proxies, if set, stands in for DNS when that cannot find a proxy.
+	Proxies ProxyBook
+}
+
+// A ProxyBook keeps the address at which the proxy at each HOST:PORT last opened a stream.
+type ProxyBook interface {
+	LastProxy(hostPort string) (_ netip.AddrPort, ok bool)
+	NoteProxy(hostPort string, addr netip.AddrPort)
+}
+
+// HasProxy reports whether a stream to HOST:PORT is first tried through a proxy.
+func (d Dialer) HasProxy(hostPort string) bool {
+	proxy, _ := d.proxyFor(hostPort) // Dial reports a URL that is wrong
+	return proxy != nil
+}
+
+func (d Dialer) proxyFor(hostPort string) (*url.URL, error) {
+	if d.Proxy == nil {
+		return nil, nil
+	}
+	return d.Proxy(&url.URL{Scheme: "https", Host: hostPort})
 }
 
 // FromEnvironment returns a dialer that follows HTTPS_PROXY and NO_PROXY, or those names in lower case.
@@ -100,15 +121,12 @@ func (p path) String() string {
 func (d Dialer) Dial(ctx context.Context, hostPort string, addrs []netip.AddrPort) (_ *Conn, way string, _ error) {
 	var paths []path
 	var failures []error
-	if d.Proxy != nil {
-		proxy, err := d.Proxy(&url.URL{Scheme: "https", Host: hostPort})
-		if err != nil {
-			failures = append(failures, err)
-		} else if proxy != nil {
-			paths = append(paths, path{hostPort, proxy})
-			if len(addrs) > 0 && addrs[0].String() != hostPort {
-				paths = append(paths, path{addrs[0].String(), proxy}) // the proxy's DNS may be down too
-			}
+	if proxy, err := d.proxyFor(hostPort); err != nil {
+		failures = append(failures, err)
+	} else if proxy != nil {
+		paths = append(paths, path{hostPort, proxy})
+		if len(addrs) > 0 && addrs[0].String() != hostPort {
+			paths = append(paths, path{addrs[0].String(), proxy}) // the proxy's DNS may be down too
 		}
 	}
 	for _, addr := range addrs {
@@ -152,6 +170,12 @@ func (d Dialer) dialWith(ctx context.Context, p path, serverName string, segment
 		first = net.JoinHostPort(p.proxy.Hostname(), cmp.Or(p.proxy.Port(), port))
 	}
 	tcp, err := d.connect(ctx, first, segment)
+	remembers := p.proxy != nil && d.Proxies != nil
+	if _, noDNS := errors.AsType[*net.DNSError](err); noDNS && remembers {
+		if last, ok := d.Proxies.LastProxy(first); ok {
+			tcp, err = d.connect(ctx, last.String(), segment)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +213,9 @@ func (d Dialer) dialWith(ctx context.Context, p path, serverName string, segment
 	}
 	c := newConn(secure, tcp, nil)
 	c.Admit()
+	if remembers {
+		d.Proxies.NoteProxy(first, c.remote)
+	}
 	return c, nil
 }
 
