@@ -34,7 +34,16 @@ func (f *firewalled) startBehindProxy(findsProxy *atomic.Bool) (stop func()) {
 			_, _ = io.WriteString(proxy, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() {
 				defer tunnel.Close()
-				_, _ = io.Copy(tunnel, proxy)
+				// The link loses a tenth of what the proxy sends, and that is sent again.
+				for segments, data := 1, make([]byte, 1448); ; segments++ {
+					n, err := proxy.Read(data)
+					if err != nil {
+						return
+					}
+					if _, _ = tunnel.Write(data[:n]); segments%9 == 0 {
+						f.tcpUp.carry(n+52, func() {})
+					}
+				}
 			}()
 			_, _ = io.Copy(proxy, tunnel)
 		}()
@@ -82,4 +91,18 @@ func TestAProxysAddressOutlastsDNSAndARestart(t *testing.T) {
 		f.startBehindProxy(&findsProxy)
 		fetch(t, f.expect(udp.TransportTCP, fallsBackWithin), familiar())
 	})
+}
+
+// The branch's own socket ends at the proxy, and shows none of its repeats.
+func TestAProxysRepeatsKeepToTheShare(t *testing.T) {
+	for name, request := range map[string]Request{"small": familiar(), "long replies": {Body: order(80, 1, 30_000), Priority: Ordinary}} {
+		t.Run(name, func(t *testing.T) {
+			behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
+				var findsProxy atomic.Bool
+				findsProxy.Store(true)
+				f.startBehindProxy(&findsProxy)
+				f.expectShare(request)
+			})
+		})
+	}
 }

@@ -245,23 +245,29 @@ func TestAStreamKeepsToTheShareWithItsOwnBytes(t *testing.T) {
 			behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
 				f.limit(0, 0)
 				f.start()
-				began, c := time.Now(), f.expect(udp.TransportTCP, fallsBackWithin)
-				var askers sync.WaitGroup
-				for range 20 {
-					askers.Go(func() {
-						for time.Since(began) < 3*time.Minute && !t.Failed() {
-							fetch(t, c, request)
-						}
-					})
-				}
-				askers.Wait()
-				allowance := slowest.kbps * bytesPerKbit * int(shareWindow.Seconds()) / 2
-				most := max(f.tcpUp.busiest(began, shareWindow), f.tcpDown.busiest(began, shareWindow))
-				if most > allowance || most < allowance*3/4 {
-					t.Errorf("the busier way had %d bytes in a window, of an allowance of %d", most, allowance)
-				}
+				f.expectShare(request)
 			})
 		})
+	}
+}
+
+// expectShare has many askers make a call on the next stream, which must use most of its share and no more.
+func (f *firewalled) expectShare(request Request) {
+	t := f.t
+	began, c := time.Now(), f.expect(udp.TransportTCP, fallsBackWithin)
+	var askers sync.WaitGroup
+	for range 20 {
+		askers.Go(func() {
+			for time.Since(began) < 3*time.Minute && !t.Failed() {
+				fetch(t, c, request)
+			}
+		})
+	}
+	askers.Wait()
+	allowance := slowest.kbps * bytesPerKbit * int(shareWindow.Seconds()) / 2
+	most := max(f.tcpUp.busiest(began, shareWindow), f.tcpDown.busiest(began, shareWindow))
+	if most > allowance || most < allowance*3/4 {
+		t.Errorf("the busier way had %d bytes in a window, of an allowance of %d", most, allowance)
 	}
 }
 

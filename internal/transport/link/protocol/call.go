@@ -162,7 +162,7 @@ func (call *Call) Progress(now time.Duration) Progress {
 	default:
 		sign = max(sign, c.waitingSince) // the request waits here because the branch does not answer
 	}
-	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)), Work: call.work, Lag: call.lag(now)}
+	p := Progress{Silence: max(0, now-sign-2*c.backlog()-c.slowness(now)-c.streamPatience()), Work: call.work, Lag: call.lag(now)}
 	if !call.paged && len(call.ahead) > 0 && c.tested() {
 		p.Needs = airtime(call.ahead[0].size, c.share*c.peerRate)
 	}

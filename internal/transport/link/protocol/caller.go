@@ -313,7 +313,9 @@ func (c *Caller) slowness(now time.Duration) time.Duration {
 }
 
 // Silent reports whether all probes have gone unanswered, where a long queue cannot explain that. Other links have only IdleTimeout.
-func (c *Caller) Silent() bool { return c.drainsSoon() && c.probes >= allProbes }
+func (c *Caller) Silent() bool {
+	return c.drainsSoon() && c.probes >= allProbes && (!c.onStream() || c.lastProbe-c.waitingSince > c.streamPatience()+c.path.rtt())
+}
 
 func (c *Caller) signal(now time.Duration) (frame, func()) {
 	if len(c.grants) > 0 {

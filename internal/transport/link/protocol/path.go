@@ -167,7 +167,8 @@ func (p *path) record(now time.Duration, f fate) {
 }
 
 // timeTrip takes a measured round trip. Sending the packet and its acknowledgement took lengths of it. Waiting behind our own packets took at most traffic.
-func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
+// A stream's repairs explain long ones for as long as patience.
+func (p *path) timeTrip(now, elapsed, lengths, traffic, patience time.Duration) {
 	p.usual.add(now, elapsed, usualPeriod)
 	p.latestRTT, p.delay = max(elapsed-lengths, p.usual.get()), elapsed-traffic-p.usual.get()
 	p.recent.add(now, p.latestRTT, rttPeriod)
@@ -175,7 +176,7 @@ func (p *path) timeTrip(now, elapsed, lengths, traffic time.Duration) {
 	if p.delay < longDelay {
 		p.delayedAt = Never
 	}
-	p.delayed = now-p.delayedAt >= delayedFor
+	p.delayed = now-p.delayedAt >= delayedFor+patience
 }
 
 func (p *path) lossy(now time.Duration) bool {

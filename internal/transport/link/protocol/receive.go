@@ -156,7 +156,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 		newest := &settled[len(settled)-1]
 		lengths := airtime(newest.wire, e.way.rate) + airtime(wire, e.peerRate)
 		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
-		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic)
+		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic, e.streamPatience())
 		e.settle(now, a, settled)
 		p.forget(len(settled))
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
@@ -227,7 +227,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		e.observeAfterFall(now, timed)
 	case pace != e.pace(), e.way.tester != nil:
 		// The packets left at another rate, or shared the link with a test.
-	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:
+	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay && (e.path.delayed || !e.onStream()):
 		// Behind a long queue even small packets keep the link busy.
 		e.observe(now, timed)
 	case offered.took > 0 && e.lag.strikes >= 2 && offered.shortfall(pace) < 0 && e.path.latestRTT > e.path.usual.get()+jitter:

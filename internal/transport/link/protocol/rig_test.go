@@ -169,11 +169,14 @@ func (r *rig) fetch(priority Priority, request, reply int) time.Duration {
 }
 
 // busiest returns the most of either way's true rate that was used in any window.
-func (r *rig) busiest() (most float64) {
+func (r *rig) busiest() float64 { return r.busiestSince(0) }
+
+// busiestSince is busiest for the windows that begin after some time.
+func (r *rig) busiestSince(since time.Duration) (most float64) {
 	for line, kbps := range map[*netmodel.Line]int{&r.link.Up: r.shape.UpRate(), &r.link.Down: r.shape.Kbps} {
 		passed, before := r.passed[line], int64(0)
 		for _, p := range passed {
-			for ; p.at-passed[0].at > ShareWindow; passed = passed[1:] {
+			for ; len(passed) > 0 && passed[0].at <= p.at && (p.at-passed[0].at > ShareWindow || passed[0].at < since); passed = passed[1:] {
 				before = passed[0].total
 			}
 			most = max(most, float64(p.total-before)/(float64(kbps)*BytesPerKbit*ShareWindow.Seconds()))

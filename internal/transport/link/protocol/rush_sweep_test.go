@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -194,7 +195,7 @@ func TestNoLinkHoldsARushUp(t *testing.T) {
 			spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: c.loss, Burst: c.burst}
 			var late []time.Duration
 			for i, site := range must(spec.Sites()) {
-				late = append(late, c.try(t, i, site))
+				late = append(late, c.try(t, spec.Seed, i, site))
 			}
 			slices.Sort(late)
 			n := len(late)
@@ -203,11 +204,26 @@ func TestNoLinkHoldsARushUp(t *testing.T) {
 	}
 }
 
+// These are some of the links on which that test fails with a whole fleet.
+func TestStallsDoNotMakeASlowLinkHoldARushUp(t *testing.T) {
+	if knownbug.Open(t, 4459, "a call was .* late") {
+		return
+	}
+	spec := launch.Spec{Branches: 2400, Coordinators: 1, Seed: 7, Loss: launch.ReferenceLoss}
+	sites := must(spec.Sites())
+	for _, i := range []int{3, 359, 769} {
+		sweepCase{stall: 400 * time.Millisecond, loss: spec.Loss, most: 4 * time.Second}.try(t, spec.Seed, i, sites[i])
+	}
+	for _, i := range []int{144, 684, 774} {
+		sweepCase{hiccup: 900 * time.Millisecond, loss: spec.Loss, most: 4 * time.Second}.try(t, spec.Seed, i, sites[i])
+	}
+}
+
 // try puts one rush on a link, and returns how much longer than the ideal its longest call took.
-func (c sweepCase) try(t *testing.T, i int, site launch.Site) time.Duration {
-	random := rand.New(rand.NewPCG(*referenceSeed, uint64(i)))
+func (c sweepCase) try(t *testing.T, seed uint64, i int, site launch.Site) time.Duration {
+	random := rand.New(rand.NewPCG(seed, uint64(i)))
 	r := newRig(t, site.Shape, site.NominalKbps, 1)
-	r.link = netmodel.NewLink(*referenceSeed, i)
+	r.link = netmodel.NewLink(seed, i)
 	r.callers[0].fleet.links.Store(2400)
 	if c.tcp {
 		r.useTCP()

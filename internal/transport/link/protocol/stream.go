@@ -55,6 +55,15 @@ func (e *End) streamStall() time.Duration {
 	return 2*e.path.rtt() + leastRepairTime
 }
 
+// streamPatience returns how long a stream may stand still on a healthy link: TCP doubles its wait at each
+// loss of one segment, and this covers three. Probes wait behind that segment, so their number proves nothing.
+func (e *End) streamPatience() time.Duration {
+	if !e.onStream() {
+		return 0
+	}
+	return (1 + 2 + 4) * (min(e.path.rtt(), e.path.usual.get()) + leastRepairTime)
+}
+
 // Losing reports whether several packets at once are being missed, either way, for a reason other
 // than the coordinator's own port, or long ones would be if they went whole.
 func (e *End) Losing(now time.Duration) bool {

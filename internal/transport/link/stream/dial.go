@@ -212,6 +212,7 @@ func (d Dialer) dialWith(ctx context.Context, p path, serverName string, segment
 		return nil, err
 	}
 	c := newConn(secure, tcp, nil)
+	c.proxied = p.proxy != nil
 	c.Admit()
 	if remembers {
 		d.Proxies.NoteProxy(first, c.remote)

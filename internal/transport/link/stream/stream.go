@@ -42,6 +42,8 @@ const (
 	linger = 3 * time.Second
 	// mostUnsent is about how much the kernel may hold without having sent it.
 	mostUnsent = 2 << 10
+	// A proxy's repeats do not show in our own socket. It is taken to repeat one byte in proxyRepeats, which covers 14% of loss.
+	proxyRepeats = 6
 )
 
 var errClosed = errors.New("the TCP connection was closed")
@@ -53,6 +55,8 @@ type Conn struct {
 	// segmentBytes is ipv4Bytes or ipv6Bytes.
 	segmentBytes int
 	remote       netip.AddrPort
+	// proxied is set before the first Send.
+	proxied bool
 	// ctx ends with the stream.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -158,7 +162,11 @@ func (c *Conn) write() {
 		}
 		before := sent
 		sent = c.kernel.sentBytes(c.segmentBytes)
-		counted := len(p.framed) - lengthBytes + c.HeaderBytes() + int(c.acks.Swap(0))
+		wire := len(p.framed) - lengthBytes + c.HeaderBytes()
+		if c.proxied {
+			c.overhead.Add(int64(wire / proxyRepeats))
+		}
+		counted := wire + int(c.acks.Swap(0))
 		credit = min(credit+counted-(sent-before), 8*mostUnsent)
 		if credit < 0 {
 			c.overhead.Add(int64(-credit))
