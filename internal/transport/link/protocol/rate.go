@@ -35,6 +35,8 @@ type way struct {
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
+	// regained is the rate to which short tests have raised it in that run, or 0.
+	regained float64
 	// doubts is how many more short tests must fail before the way is believed to have slowed.
 	doubts int
 	// sinceFall is what has been delivered since then, of the packets that had already left.
@@ -68,7 +70,7 @@ func newWay(now time.Duration, roster float64) way {
 func (w *way) setRoster(now time.Duration, roster float64) {
 	w.roster, w.rosterAt = roster, now
 	w.usual = min(max(w.usual, slowestRate), roster)
-	w.rate, w.before, w.checkSize = w.usual, 0, 0
+	w.rate, w.before, w.regained, w.checkSize = w.usual, 0, 0, 0
 }
 
 // slowed reports whether the rate is far below the usual one. That counts only up to fastestTest, since no test has shown more.
@@ -99,7 +101,7 @@ func (w *way) correct(rate, usual float64) {
 // fall sets the rate of a link that has just slowed.
 func (w *way) fall(now time.Duration, rate float64) {
 	if now-w.fellAt > 3*ShareWindow {
-		w.fallsSince = now
+		w.fallsSince, w.regained = now, 0
 	}
 	if w.rate >= w.usual {
 		w.doubts = promptTests

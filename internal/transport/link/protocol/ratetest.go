@@ -231,6 +231,9 @@ func (e *End) startTest(now time.Duration) {
 			return
 		}
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
+	case e.wasMisled():
+		w.distrustShortTests(now)
+		return
 	case w.isFull(now) && now < w.shortTestAt+roomWait && !w.isInDoubt(): // at a few Kb/s, signals may take all the room for good
 		return
 	default:
@@ -296,6 +299,9 @@ func (e *End) endTest(now time.Duration) {
 
 // regain takes the pace of a short test that has passed, and reports whether the link may have more.
 func (w *way) regain(pace float64) (more bool) {
+	if pace > w.rate {
+		w.regained = pace
+	}
 	if pace >= min(w.usual, fastestTest) {
 		w.correct(w.usual, w.usual)
 		return false
@@ -304,6 +310,22 @@ func (w *way) regain(pace float64) (more bool) {
 	w.correct(pace, w.usual)
 	w.before = before
 	return true
+}
+
+// wasMisled reports whether a branch's way has fallen well below what short tests had just shown, as it does if
+// they fit in its bucket. That is judged when the next is due, since a fall may be taken back until then.
+func (e *End) wasMisled() bool {
+	_, atBranch := e.role.(*Server)
+	return atBranch && leastGain*e.way.rate < e.way.regained && e.way.usual > slowestRate
+}
+
+// distrustShortTests makes the present rate the usual one. Only a long test raises that, and it empties any bucket.
+func (w *way) distrustShortTests(now time.Duration) {
+	w.usual = max(w.rate, slowestRate)
+	w.before, w.regained, w.checkSize, w.rosterAt = 0, 0, 0, now
+	w.planLongTest(now + retryAfter)
+	w.owed = w.longTestAt != Never
+	w.planShortTest(now)
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.
@@ -321,5 +343,5 @@ func (w *way) measured(now time.Duration, shown float64) {
 		rate = max(shown, minRate)
 	}
 	w.correct(rate, usual)
-	w.tested, w.fallsSince, w.doubts = true, now, promptTests
+	w.tested, w.fallsSince, w.doubts, w.regained = true, now, promptTests, 0
 }
