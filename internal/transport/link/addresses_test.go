@@ -40,7 +40,8 @@ func (f *firewalled) startBehindProxy(findsProxy *atomic.Bool) (stop func()) {
 					if err != nil {
 						return
 					}
-					if _, _ = tunnel.Write(data[:n]); segments%9 == 0 {
+					_, _ = tunnel.Write(data[:n])
+					if segments%9 == 0 {
 						f.tcpUp.carry(n+52, func() {})
 					}
 				}

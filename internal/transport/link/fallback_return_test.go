@@ -63,7 +63,8 @@ func TestALineThatSlowedBeforeItDiedIsDialledAsSoonAsAnyOther(t *testing.T) {
 				f.noTCP.Store(true)
 				c.Call(t.Context(), Request{Body: order(80, 1, 1<<20), Priority: Ordinary})
 				for kbps, _ := c.Measured(); kbps > 13; kbps, _ = c.Measured() {
-					if time.Sleep(time.Second); c.Err() != nil {
+					time.Sleep(time.Second)
+					if c.Err() != nil {
 						t.Fatalf("the link was taken to have %v Kb/s until: %v", kbps, c.Err())
 					}
 				}
