@@ -59,3 +59,14 @@
 | [3890](3890-a-stall-in-the-first-test.md) | A stall in the first test held questions up for a minute |
 | [4200](4200-a-slow-branch-drops-its-own-handshake.md) | A slow branch dropped the end of its own handshake |
 | [4254](4254-renewal-fell-back-only-after-a-time-out.md) | Joining and renewing fell back on TCP only after a time-out |
+| [4450](4450-dns-down-loses-the-proxy.md) | A branch lost its proxy while DNS was down |
+| [4451](4451-a-proxy-waits-for-dns.md) | A branch with a proxy waited for silent DNS |
+| [4452](4452-a-stale-flow-keeps-a-shop-on-tcp.md) | A router's stale flow kept a shop on TCP |
+| [4453](4453-a-fallen-rate-delays-dials.md) | A fallen rate outlived its line, and delayed dials |
+| [4454](4454-old-halves-spoil-new-packets.md) | Old halves spoilt new packets |
+| [4455](4455-a-renewal-cuts-a-long-reply.md) | A renewal cut a long reply |
+| [4456](4456-tcp-loss-drops-healthy-shops.md) | Losses on TCP dropped healthy shops |
+| [4457](4457-a-proxys-repeats-pass-the-share.md) | A proxy's repeats passed the share |
+| [4458](4458-a-bucket-hides-a-low-rate-open.md) | A bucket hides a fall below 128 Kb/s, or of the way down (open) |
+| [4459](4459-stalls-hold-a-rush-up-open.md) | Stalls make a slow link hold a rush up (open) |
+| [4460](4460-a-slowed-link-is-filled.md) | A link that slowed behind a bucket was filled |
