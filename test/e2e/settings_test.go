@@ -111,9 +111,10 @@ func TestParametersAreDroppedByTheFleetsSetting(t *testing.T) {
 	}
 
 	r.changeSettings(c, func(s *client.Settings) { s.DropParams = []string{"token"} })
-	request("earlier", "/a?v=1&token=w", time.Now().Add(-time.Hour))
+	began := time.Now() // the followed log must go on from the imported one, or the time between is a gap
+	request("earlier", "/a?v=1&token=w", began.Add(-30*time.Second))
 	must(oldlogs.Import(t.Context(), oldlogs.Config{Client: toBranch, Paths: []string{r.path("earlier")}, Rules: rules}))(t)
-	request("access.log", "/a?v=1&token=x", time.Now())
+	request("access.log", "/a?v=1&token=x", began)
 	shipper := startShipper()
 	awaitTotal("/a?v=1", 2)
 

@@ -73,7 +73,7 @@ func TestASecondStartOfOneLogLeavesNoFeed(t *testing.T) {
 	s.wantFailure(again, "in use by another shipper")
 	first.stop()
 	s.wantFailure(again, `of the log named "cache"`)
-	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "again") {
+	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, `"name":"again"`) {
 		t.Errorf("the branch expects the second start: %s", ready)
 	}
 }
