@@ -132,3 +132,5 @@
 | [3860](3860-the-promises-at-the-last-commit.md) | The promises at the last commit, with power cuts, personal data and zones | |
 | [3704](3704-the-rush-at-the-rounds-end.md) | The rush on stand-ins: all up, 1% away, on TCP, through a kill, and at 9,600. | |
 | [4203](4203-the-check-follows-shops.md) | The check follows shops and their administrators |  |
+| [4280](4280-the-rush-after-the-first-fixes.md) | The rush after the first fixes of 0.4.0 |  |
+| [4281](4281-failures-under-load.md) | Failures of the full test run on a loaded machine |  |
