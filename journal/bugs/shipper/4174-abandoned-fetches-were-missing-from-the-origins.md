@@ -10,4 +10,4 @@
 
 **Test.** `accesslog.TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`, and `deploy.TestALoneFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`.
 
-**Cost.** Where clients often leave before a slow origin answers, `--of origin` is often partly counted. No other space is.
+**Cost.** Where clients often leave before a slow origin answers, `--of origin` is often partly counted. No other space is. A batch that has only such a mark is dated by its arrival, so if it is shipped late, its mark is in a later window.
