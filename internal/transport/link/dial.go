@@ -277,6 +277,9 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 // retire closes a connection that has been replaced: soon if the coordinator is quiet on it, and otherwise
 // once it has drained. The coordinator usually closes it before that, when its last call ends.
 func retire(s *server) {
+	now := s.enter()
+	s.protocol.Drain()
+	s.leave(now)
 	select {
 	case <-s.ctx.Done():
 	case <-time.After(revivesWithin):

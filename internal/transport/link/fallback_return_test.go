@@ -77,3 +77,26 @@ func TestALineThatSlowedBeforeItDiedIsDialledAsSoonAsAnyOther(t *testing.T) {
 		})
 	}
 }
+
+// The reply was planned with the whole share, and small questions on the new connection need little of it.
+func TestAReplacedConnectionKeepsMostOfTheShareForItsReply(t *testing.T) {
+	behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
+		f.limit(0, 0)
+		f.start()
+		old, request := f.expect(udp.TransportTCP, fallsBackWithin), Request{Body: order(80, 1, 2<<20), Priority: Ordinary}
+		alone, done := fetch(t, old, request), make(chan time.Duration, 1)
+		go func() { done <- fetch(t, old, request) }()
+		f.limit(1500, 1500)
+		c := f.expect(udp.TransportUDP, 2*mostReturnWait)
+		old.Retire()
+		for len(done) == 0 {
+			if took := fetch(t, c, familiar()); took > 3*time.Second {
+				t.Errorf("a small call took %v", took)
+			}
+			time.Sleep(time.Second)
+		}
+		if took := <-done; took > alone*3/2 {
+			t.Errorf("the reply took %v, and %v without a renewal", took, alone)
+		}
+	})
+}

@@ -7,7 +7,8 @@
 **Cause.** Both ends closed a replaced connection after five minutes, though its reply was still coming.
 
 **Fix.** The five minutes count from the last piece of a message, by one rule at both ends (`endpoint.drain`).
+That alone was not enough: small questions on the new connection took half of the share, and the answer was `over_budget` after 935 s, where it takes 583 s with no renewal. So a replaced connection has three quarters of the share while its replies arrive. In the model a reply of 358 s then takes 488 s, and not 764.
 
-**Test.** `link.TestAReplacedConnectionLastsForAsLongAsItsCallsMove`.
+**Test.** `link.TestAReplacedConnectionLastsForAsLongAsItsCallsMove` and `TestAReplacedConnectionKeepsMostOfTheShareForItsReply`.
 
-**Cost, and what is left.** One store for each piece. While both connections are asked, the old one has only half of the share.
+**Cost, and what is left.** One store for each piece. Until the old reply has come, new questions have a quarter of the share, and it can still take a third longer than was planned.

@@ -60,6 +60,8 @@ type End struct {
 	paced float64
 	// takingOver means that a coordinator which has stood by is asking, and has yet to be told of its new part.
 	takingOver bool
+	// draining means that a branch has replaced the connection.
+	draining bool
 	// askedAt is when a branch last heard the coordinator while it had a question's call from it.
 	askedAt time.Duration
 	// displacedAt is when another connection last began to ask.

@@ -29,6 +29,13 @@ const givesWayAfter, fewConnections = 2 * time.Second, 3
 // all the same. It keeps only goneWeight, for its probes. An idle one is heard sooner than that, even if a beat is lost.
 const goneAfter, goneWeight = 4 * time.Second, 0.2
 
+// One that has been replaced has drainingWeight while it is asking and its replies arrive. They were planned
+// with the whole share, and its successor's first small question would otherwise take half of that.
+const drainingWeight = 3 * askingWeight
+
+// Drain notes that a newer connection to the same coordinator has replaced this one.
+func (s *Server) Drain() { s.draining = true }
+
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
 
@@ -51,6 +58,9 @@ func (e *End) weight(now time.Duration) float64 {
 	givesWay := len(e.way.ends) <= fewConnections && slices.ContainsFunc(e.way.ends, goesOn)
 	switch {
 	case now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay:
+		if e.draining && now-e.lastDelivered < askingLasts {
+			return drainingWeight
+		}
 		return askingWeight
 	case slices.ContainsFunc(e.way.ends, func(other *End) bool { return other.lastHeard-e.lastHeard > goneAfter }):
 		return goneWeight
@@ -96,7 +106,7 @@ func (s *Server) takePart(now time.Duration) {
 		s.part = part
 		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
 	}
-	s.due = askingWeight / (askingWeight + others)
+	s.due = max(part, askingWeight/(askingWeight+others))
 	if own == goneWeight {
 		s.due = part // which spaces its probes out
 	}
