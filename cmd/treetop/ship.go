@@ -59,7 +59,12 @@ takes a followed log only if one of the two shippers names the other in --apart-
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if expires {
-				return ship.ExpirePersonal(config.Dir)
+				return ship.ExpirePersonal(cmd.Context(), config.Dir, func(last string) (*client.Client, error) {
+					if last != "" && !cmd.Flags().Changed("server") {
+						server.servers = []string{last}
+					}
+					return server.connect()
+				}, daemonLog(cmd, slog.LevelInfo))
 			}
 			if err := chooseShipInput(&config, args, receives, listen.Addr); err != nil {
 				return err

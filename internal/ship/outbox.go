@@ -141,7 +141,7 @@ func (o *outbox) load(config Config) (err error) {
 	if err := o.dropUncommitted(); err != nil {
 		return err
 	}
-	o.state.Converted = old
+	o.state.Converted, o.state.Server = old, config.Branch
 	if err := o.takeName(config.Branch); err != nil {
 		return err
 	}
@@ -331,6 +331,9 @@ func (o *outbox) read(index uint64) (storedBatch, error) {
 func (o *outbox) replace(index uint64, batch *client.Batch) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if batch.HasPersonal() { // a new stamp could keep them too long
+		batch = batch.WithoutPersonal()
+	}
 	old, err := o.read(index)
 	if err == nil {
 		err = o.extend(o.segmentOf(index), o.appendFrame(nil, index, storedBatch{batch, old.label}))

@@ -6,14 +6,18 @@ package ship
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"math"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
@@ -100,8 +104,9 @@ func (o *outbox) rewriteWithoutPersonal(s *segment, expiry int64) error {
 	var kept []byte
 	for _, index := range slices.Sorted(maps.Keys(frames)) {
 		frame := data[frames[index].offset:][:frames[index].length]
-		if head, _ := frameAt(frame); head.oldestLine(s.modified) > expiry {
-			left = min(left, head.oldestLine(s.modified))
+		head, _ := frameAt(frame)
+		if oldest := head.oldestLine(s.storedAt(frame)); oldest > expiry {
+			left = min(left, oldest)
 		} else if b, err := o.unpack(frame); err != nil {
 			return err
 		} else if b.HasPersonal() {
@@ -139,12 +144,38 @@ func (o *outbox) replaceSegment(s *segment, frames []byte) error {
 	return errors.Join(err, os.Chtimes(s.path(o.dir), time.Time{}, s.modified))
 }
 
+// askPatience is how long ExpirePersonal waits for the branch.
+const askPatience = 10 * time.Second
+
+// askRetention returns what the outbox's own branch says of the fleet's settings.
+func askRetention(ctx context.Context, st state, connect func(server string) (*client.Client, error)) (client.Namesakes, error) {
+	c, err := connect(st.Server)
+	if err != nil {
+		return client.Namesakes{}, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	branch, err := c.Namesakes(ctx, nameOf(st.Producer))
+	if err == nil && st.Branch != "" && branch.Branch != st.Branch {
+		err = fmt.Errorf("the outbox is of the branch %q, but %q answered", st.Branch, branch.Branch)
+	}
+	return branch, err
+}
+
 // ExpirePersonal deletes the expired personal counts in the outbox of a shipper that has stopped.
 // It does nothing if there is no outbox, or if the shipper runs, and so sees to them itself.
-func ExpirePersonal(dir string) error {
-	if st, err := loadState(dir); errors.Is(err, fs.ErrNotExist) || err == nil && st.FirstPersonal == 0 {
+//
+// The retention may have changed since the stop, so it asks the branch. Connect is given the URL
+// that the shipper last had, or "" if the outbox does not know that.
+func ExpirePersonal(ctx context.Context, dir string, connect func(server string) (*client.Client, error), logger *slog.Logger) error {
+	st, err := loadState(dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && st.FirstPersonal == 0 {
 		return nil
+	} else if err != nil {
+		return err
 	}
+	branch, unheard := askRetention(ctx, st, connect) // before the lock, for which a shipper that starts cannot wait long
 	folder, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -159,6 +190,11 @@ func ExpirePersonal(dir string) error {
 	o.state, err = loadState(dir)
 	if err == nil {
 		err = o.dropUncommitted()
+	}
+	if unheard != nil {
+		logger.Warn("the branch could not be asked how long clients are kept, so the outbox goes by what it last heard", "error", unheard)
+	} else if err == nil {
+		err = o.hear(branch)
 	}
 	for more := true; more && err == nil; {
 		more, err = o.deletePersonal()

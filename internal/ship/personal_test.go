@@ -2,12 +2,15 @@ package ship
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // A branch that has lost its disk is sent all that the outbox has, which shows what that is.
@@ -75,6 +78,25 @@ func (w *world) storedClients() (n int) {
 	return n
 }
 
+// stopAt stops the shipper, and dates its segments. Files have the real time, which is far ahead of a test's.
+func (w *world) stopAt(written time.Time) {
+	w.kill()
+	segments, _ := listSegments(w.config.Dir)
+	for _, s := range segments {
+		w.must(os.Chtimes(s.path(w.config.Dir), time.Time{}, written))
+	}
+}
+
+// expire runs ExpirePersonal, which reaches the world's branch only at the shipper's URL.
+func (w *world) expire() {
+	w.must(ExpirePersonal(w.t.Context(), w.config.Dir, func(server string) (*client.Client, error) {
+		if server != w.config.Branch {
+			return nil, errors.New("no branch is there")
+		}
+		return client.New(client.Config{Servers: []string{"http://branch"}, Transport: w.modelBranch})
+	}, w.config.Logger))
+}
+
 func TestClientsLeaveAnOutboxByTheTimeOfTheirLines(t *testing.T) {
 	t.Parallel()
 	for _, stopped := range []bool{false, true} {
@@ -92,14 +114,10 @@ func TestClientsLeaveAnOutboxByTheTimeOfTheirLines(t *testing.T) {
 				want  int
 			}{{0, 3}, {7, 3}, {3, 2}, {20, 1}, {20, 0}} {
 				if stopped {
-					w.kill()
-					segments, _ := listSegments(w.config.Dir)
-					for _, s := range segments { // files have the real time, which is far ahead of the test's
-						w.must(os.Chtimes(s.path(w.config.Dir), time.Time{}, w.clock))
-					}
+					w.stopAt(w.clock)
 				}
 				time.Sleep(step.hours * time.Hour)
-				w.must(ExpirePersonal(w.config.Dir))
+				w.expire()
 				for i := 0; i < 3 && !stopped; i++ {
 					w.must(w.poll())
 				}
@@ -131,4 +149,52 @@ func TestAnOutboxThatMissedAShorterSettingDeletesWhatThatWouldHave(t *testing.T)
 			t.Errorf("%d batches had the client, and %d still have", had, has)
 		}
 	})
+}
+
+func TestAStoppedShippersOutboxHearsThatTheSettingIsGone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.config.Branch, w.fleet.SettingsVersion, w.fleet.PersonalSeconds = "http://branch", 1, 48*3600
+		w.must(w.poll())
+		w.serve("/a", 1)
+		w.expectExact()
+		w.stopAt(time.Now())
+		w.expire()
+		had := w.storedClients()
+		w.fleet.SettingsVersion, w.fleet.PersonalSeconds = 2, 0
+		w.expire()
+		if has := w.storedClients(); had != 1 || has != 0 {
+			t.Errorf("%d batches had the client, and %d still have", had, has)
+		}
+	})
+}
+
+func TestClientsOfLinesWithNoPastTimeExpireWhileTheirSegmentGrows(t *testing.T) {
+	t.Parallel()
+	for _, dated := range []string{"never", "ahead"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.fleet.SettingsVersion, w.fleet.PersonalSeconds = 1, 5*3600
+			w.must(w.poll())
+			o, times := w.ship.outbox, label{}
+			if dated == "ahead" {
+				times.Earliest = time.Now().Add(48 * time.Hour).Unix()
+			}
+			w.clock = time.Now()
+			w.serve("/a", 1)
+			w.must(w.read())
+			b, err := o.get(o.current().Last)
+			w.must(err)
+			w.must(o.commit(nil, storedBatch{b.Batch, times}))
+			for _, want := range []int{2, 2, 0} {
+				time.Sleep(2*time.Hour + time.Minute)
+				w.must(o.commit(nil, storedBatch{b.WithoutPersonal(), times}))
+				w.must(w.read())
+				if got := w.storedClients(); got != want {
+					t.Fatalf("dated %s: at %v, %d batches have the client, want %d", dated, time.Now(), got, want)
+				}
+			}
+		})
+	}
 }

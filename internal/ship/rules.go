@@ -2,6 +2,7 @@ package ship
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -45,6 +46,14 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 		r.SettingsVersion, r.PersonalSince = branch.SettingsVersion, branch.PersonalSince
 	}
 	return r
+}
+
+// hear saves the rules that a branch has given, if they are news.
+func (o *outbox) hear(branch client.Namesakes) error {
+	if had := o.current().fleetRules; reflect.DeepEqual(had, had.after(branch)) {
+		return nil
+	}
+	return o.update(func(next *sending) { next.fleetRules = next.after(branch) })
 }
 
 func (r fleetRules) areKnown() bool { return r.HourSeconds != 0 && !r.Unheard }

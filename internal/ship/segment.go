@@ -21,6 +21,7 @@ import (
 // A segment is a file of frames, named for the index of its first. A frame is a frameHead, the
 // batch's binary form in zstd, and the XXH3 of both. Numbers are big-endian. Of two frames with one
 // index, the later counts. A damaged frame costs only its own batch, since the next is found by its magic.
+// The zstd of a batch with personal counts starts with a stamp.
 type segment struct {
 	first    uint64
 	size     int64
@@ -75,9 +76,24 @@ var frameHeadBytes = binary.Size(frameHead{})
 
 const sumBytes = 8
 
+// A stamp is stampHead and the Unix time at which its batch was stored. To zstd it is a skippable frame of 8 bytes.
+const stampHead = "\x50\x2a\x4d\x18\x08\x00\x00\x00"
+
+// storedAt returns when a whole frame of the segment was stored. Without a stamp, that is taken to be the segment's last write.
+func (s segment) storedAt(frame []byte) time.Time {
+	if rest, found := bytes.CutPrefix(frame[frameHeadBytes:], []byte(stampHead)); found {
+		return time.Unix(min(int64(binary.BigEndian.Uint64(rest)), s.modified.Unix()), 0)
+	}
+	return s.modified
+}
+
 func (c codec) appendFrame(frames []byte, index uint64, b storedBatch) []byte {
 	plain, _ := b.MarshalBinary() // it never fails
-	packed, start := c.packer.EncodeAll(plain, nil), len(frames)
+	var stamp []byte
+	if b.HasPersonal() {
+		stamp = binary.BigEndian.AppendUint64([]byte(stampHead), uint64(time.Now().Unix()))
+	}
+	packed, start := c.packer.EncodeAll(plain, stamp), len(frames)
 	frames, _ = binary.Append(frames, binary.BigEndian, frameHead{frameMagic, uint32(len(packed)), index, b.label}) // its size is fixed
 	frames = append(frames, packed...)
 	return binary.BigEndian.AppendUint64(frames, xxh3.Hash(frames[start:]))

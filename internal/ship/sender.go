@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -152,9 +151,7 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 		return branch, err
 	}
 	s.told.Store(&branch)
-	if had := s.outbox.current().fleetRules; !reflect.DeepEqual(had, had.after(branch)) {
-		err = s.outbox.update(func(next *sending) { next.fleetRules = next.after(branch) })
-	}
+	err = s.outbox.hear(branch)
 	if err == nil && branch.Importing {
 		err = errImporting
 	}

@@ -31,6 +31,8 @@ type state struct {
 	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
+	// Server is the URL of the branch at the shipper's last start.
+	Server string `json:"server,omitzero"`
 	// NeedsApart is for the branch: see client.LogSource. Only an earlier release's outbox lacks it.
 	NeedsApart bool `json:"needs_apart,omitzero"`
 	sending
