@@ -53,6 +53,9 @@ type Batch struct {
 	parts        []byte
 	otherCount   int
 	otherDigests manifest.Digests
+	// impersonal is the part of those that is of no personal space, and spacesDigest is made from it.
+	impersonal   manifest.Digests
+	spacesDigest manifest.SpacesDigest
 
 	batchBuffers
 	outgrown []byte // the last of packed's arrays in the heap

@@ -129,7 +129,7 @@ func offerOf(l *manifest.Manifest, b *Batch) repair.Offer {
 	last := l.Producers[b.producer]
 	return repair.Offer{
 		Producer: b.producer, Number: b.number, Numbering: b.numbering, New: b.isNew,
-		Empty: b.digests == manifest.Digests{}, Match: last.Match(b.number, b.digests),
+		Empty: b.digests == manifest.Digests{}, Match: last.Match(b.number, b.digests, b.spacesDigest),
 		NoRoom: last.Batch == 0 && !l.HasRoomFor(b.producer),
 	}
 }

@@ -34,7 +34,8 @@ func (l *life) weighTrails(m *manifest.Manifest) {
 		check(len(p.Origins), cap(p.Origins), p.Batch)
 		check(len(p.Arrivals), cap(p.Arrivals), p.Batch)
 		check(len(p.IDs), cap(p.IDs), p.Batch)
-		p.Sums, p.Later, p.Origins, p.Arrivals, p.IDs = nil, nil, nil, nil, nil
+		check(len(p.Spaces), cap(p.Spaces), p.Batch)
+		p.Sums, p.Later, p.Origins, p.Arrivals, p.IDs, p.Spaces = nil, nil, nil, nil, nil, nil
 		m.Producers[name] = p
 	}
 }

@@ -31,7 +31,12 @@ func (b *Batch) AddOf(of item.Space, key []byte, values []uint64) error {
 	}
 	id := b.store.opts.Secret.ID(key)
 	id.Lo = manifest.Mix(id.Lo, uint64(of)) // the same key in another space makes another batch
-	b.otherDigests.Add(id, values)
+	var update manifest.Digests
+	update.Add(id, values)
+	b.otherDigests.Join(update)
+	if !of.Personal() {
+		b.impersonal.Join(update)
+	}
 	return nil
 }
 
@@ -51,10 +56,12 @@ func (b *Batch) builder() *spaces.Builder {
 
 // finishSpaces encodes what the batch has in the other spaces, and returns those that may not be stored.
 func (b *Batch) finishSpaces() (withheld spaces.Set) {
-	// A log's objects and times tell its batches apart. One that is made again from the same lines, as
-	// by an import, must be the same batch even if the release or the fleet's settings have changed.
+	// A log's batch stays the same one when its personal counts expire. An import's is made again from
+	// the same lines, and stays the same even if another release sorts them into other spaces.
 	if b.lines == nil || b.count == 0 {
 		b.digests.Join(b.otherDigests)
+	} else if len(b.lines.Imported) == 0 {
+		b.spacesDigest = manifest.SpacesDigestOf(b.impersonal, b.counters)
 	}
 	// A batch that stands for no traffic neither names a space nor leaves one out.
 	if b.others != nil && (b.Len() > 0 || b.partial != 0) {

@@ -2,13 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // sendStatus sends a batch with one request, which counts as an object and by its status.
@@ -53,20 +54,44 @@ func TestAnOldFolderSaysSinceWhenASpaceHasCounted(t *testing.T) {
 }
 
 func TestABatchOfALogWithOtherSpacesIsNoDuplicate(t *testing.T) {
-	if knownbug.Open(t, 4108, "passes for a duplicate") {
-		return
-	}
-	c := newClock()
-	s := mustOpen(t, testOptions(vfs.NewMem(), c))
-	for id, value := range map[string]uint64{"one": 1, "two": 500} {
-		b := s.NewBatch("p", 1)
-		b.NamesOf(item.Statuses, 3, 0)
-		wantError(t, b.Add([]byte("/a"), []uint64{1, 1}), nil)
-		wantError(t, b.AddOf(item.Statuses, []byte("200/"), []uint64{value, 1}), nil)
-		b.OfLog(new(endedAt(c.Load())))
-		b.Identify(id)
-		if receipt, _ := s.Apply(t.Context(), b); receipt.Duplicate {
-			t.Error("a batch with another id and other counts passes for a duplicate")
+	t.Parallel()
+	type counts map[item.Space][]uint64
+	first := counts{item.Statuses: {1, 1}, item.Clients: {1, 1}}
+	for name, again := range map[string]struct {
+		counts
+		imported, isSame bool
+	}{
+		"the same":              {counts: first, isSame: true},
+		"with no clients":       {counts: counts{item.Statuses: {1, 1}}, isSame: true},
+		"with more of a status": {counts: counts{item.Statuses: {500, 1}}},
+		"with no status":        {counts: counts{item.Clients: {1, 1}}},
+		"with a type":           {counts: counts{item.Statuses: {1, 1}, item.Types: {1, 1}}},
+		"imported, with a type": {counts: counts{item.Types: {1, 1}}, imported: true, isSame: true},
+	} {
+		d, c := newDisk(nil), newClock()
+		s := mustOpen(t, testOptions(d, c))
+		send := func(s *Store, number uint64, all counts) (Receipt, error) {
+			b, lines := s.NewBatch("p", number), endedAt(c.Load())
+			wantError(t, b.Add([]byte("/a"), []uint64{1, 1}), nil)
+			for of, values := range all {
+				b.NamesOf(of, 3, 0)
+				wantError(t, b.AddOf(of, []byte("200/"), values), nil)
+			}
+			if again.imported {
+				lines.Imported = []window.ImportedFile{{}}
+			}
+			b.OfLog(&lines)
+			return s.Apply(t.Context(), b)
+		}
+		must(send(s, 1, first))
+		must(send(s, 2, first))
+		crashed := mustOpen(t, testOptions(newDisk(d.powerLoss(rand.New(rand.NewPCG(1, 2)))), c))
+		for _, s := range []*Store{crashed, reopen(t, s)} {
+			for _, number := range []uint64{1, 2} {
+				if receipt, err := send(s, number, again.counts); receipt.Duplicate != again.isSame || errors.As(err, new(*TakenError)) == again.isSame {
+					t.Errorf("batch %d comes again, %s, and gets %+v, %v", number, name, receipt, err)
+				}
+			}
 		}
 	}
 }

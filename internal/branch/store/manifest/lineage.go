@@ -163,6 +163,22 @@ func (d *Digests) Join(other Digests) {
 // lasting returns the digest that a replay must have.
 func (d Digests) lasting() uint64 { return cmp.Or(d.Leading, d.Rest) }
 
+// A SpacesDigest stands for a log's batch's counts in the other spaces but the personal ones, which its Digests leave out. It is 0 if it is not known.
+// Its low bits say how many counters the store had, since a replay may have one that was added later.
+type SpacesDigest uint32
+
+const counterBits SpacesDigest = 0xf
+
+// SpacesDigestOf returns that of some updates.
+func SpacesDigestOf(d Digests, counters int) SpacesDigest {
+	return SpacesDigest(Mix(d.Leading, d.Rest))&^counterBits | SpacesDigest(counters)
+}
+
+// excludes reports whether two batches are known to differ.
+func (s SpacesDigest) excludes(other SpacesDigest) bool {
+	return s != other && s&counterBits == other&counterBits
+}
+
 // SumAt returns the digest of the producer's batches from After+1 to a number, unless that is no longer kept.
 func (p Progress) SumAt(number uint64) (_ uint64, kept bool) {
 	if number == p.Undigested() {
@@ -182,13 +198,14 @@ func (p Progress) Undigested() uint64 {
 }
 
 // Match compares a batch with the producer's batch of the same number.
-func (p Progress) Match(number uint64, d Digests) repair.Match {
+func (p Progress) Match(number uint64, d Digests, spaces SpacesDigest) repair.Match {
 	sum, kept := p.SumAt(number)
 	before, keptBefore := p.SumAt(number - 1)
+	had, _ := p.Spaces.Back(p.Batch - number)
 	switch {
 	case number > p.Batch || !kept || !keptBefore:
 		return repair.Unknown
-	case sum-before != Mix(number, d.lasting()) || number == p.Batch && d.Rest != p.Rest:
+	case sum-before != Mix(number, d.lasting()) || number == p.Batch && d.Rest != p.Rest || spaces.excludes(SpacesDigest(had)):
 		return repair.Different
 	}
 	return p.matchLater(number, d)
@@ -223,6 +240,9 @@ func (l *Manifest) addDigest(h BatchHeader) Progress {
 	}
 	if h.ID != 0 || len(last.IDs) > 0 {
 		next.IDs = last.IDs.add(h.ID, most)
+	}
+	if spaces := cmp.Or(h.Placement, &Placement{}).SpacesDigest; spaces != 0 || len(last.Spaces) > 0 {
+		next.Spaces = last.Spaces.add(uint32(spaces), most)
 	}
 	l.Digests = l.Digests.add(Mix(l.Digests.Last()+uint64(h.At)+uint64(h.Origin)+uint64(h.ID)<<32, next.Sums.Last()), l.Filed.trailAfter(h.Seq))
 	return next

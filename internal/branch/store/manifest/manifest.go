@@ -92,6 +92,8 @@ type Progress struct {
 	Arrivals series[uint32] `json:"arrivals,omitempty"`
 	// IDs has the id of each of the newest batches, from the first that had one (origins.go).
 	IDs series[uint32] `json:"ids,omitempty"`
+	// Spaces has the SpacesDigest of each of the newest batches, from the first that had one.
+	Spaces series[uint32] `json:"spaces,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }

@@ -41,6 +41,8 @@ type Placement struct {
 	Source   *Source               `json:"source,omitempty"`
 
 	Revisions window.Revisions `json:"revisions,omitempty"`
+
+	SpacesDigest SpacesDigest `json:"spaces,omitempty"`
 }
 
 // append starts the entry of a batch that has this placement, which may be nil.
