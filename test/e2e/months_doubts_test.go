@@ -12,6 +12,8 @@ import (
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
+	corewindow "github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // in2027 returns a midnight UTC.
@@ -31,6 +33,28 @@ func TestAReportListsAShopThatWasRemovedBeforeItsDayWasStored(t *testing.T) {
 	c.wantReply("PUT", "/v1/roster?remove=true", string(rosterOf("a1")), 200, "", "Content-Type", "text/csv")
 	for where, want := range map[string]string{"": `"branch":"b1"`, "&where=region=a": `"branch":"b1"`, "&where=name=a1": `"missing":[]`} {
 		c.wantReply("GET", "/v1/report?wait=1m&month="+month+where, "", 200, want)
+	}
+}
+
+func TestAShopThatWasRemovedBeforeItsDayWasStoredHasItsLabelsOfTheMonthBefore(t *testing.T) {
+	r := newRig(t, 1, "a1", "b1")
+	now := time.Now().UTC() // marks go by the real clock
+	c, b1 := r.coordinator(0), r.branch("b1")
+	r.branch("a1").send("p", 1, "/a", 5)
+	b1.send("p", 1, "/b", 7)
+	c.awaitSummary("", "exact /b=7 /a=5")
+	c.awaitSeq("b1", 1)
+	b1.stop()
+	c.wantReply("PUT", "/v1/roster?remove=true", string(rosterOf("a1")), 200, "", "Content-Type", "text/csv")
+	before := totals.PeriodOf(corewindow.Calendar{Hour: 3600}, totals.Month, now.AddDate(0, 0, -now.Day()).Unix())
+	config := r.coordinatorConfig(0)
+	store := totals.New(totals.Config{
+		Dir: config.Dir, Fleet: pki.FleetDigest(config.Identity.Secret()), Counters: item.DefaultCounters(), Hour: 3600,
+		Revisions: func(string) corewindow.Revisions { return nil }, Log: config.Logger,
+	})
+	r.check(store.Add(&totals.Record{Period: before, Entries: []totals.Entry{{Branch: "b1", Labels: `{"region":"b"}`}}}))
+	for where, want := range map[string]string{"": `"labels":{"region":"b"}`, "&where=region=a": `"missing":[]`} {
+		c.wantReply("GET", "/v1/report?wait=1m&month="+now.Format("2006-01")+where, "", 200, want)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/coordinator/totals"
+	corewindow "github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // The other tests of months give the keeper whole links. A busy machine only makes this one's wait longer.
@@ -39,6 +41,39 @@ func TestStoredTotalsAreFetchedInAFiftiethOfTheSlowestLink(t *testing.T) {
 	// A period takes 400 bytes, which is 1.25 s of 2% of 128 Kb/s.
 	if took := time.Since(began); took < 2*1250*time.Millisecond {
 		t.Errorf("three periods were fetched in %v", took)
+	}
+}
+
+func TestASlowLinkDoesNotHoldUpTheTotalsOfOtherShops(t *testing.T) {
+	if knownbug.Open(t, 4603, "the fast shop has only") {
+		return
+	}
+	r := newRig(t, 1, "a1", "b1")
+	r.check(os.WriteFile(r.path("roster.csv"), []byte("name,kbps\na1,128\nb1,100000\n"), 0o600))
+	r.setHour(0)
+	began := r.clock.Load()
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Uptime, c.TotalsEvery = r.uptime, 100*time.Millisecond })
+	for _, name := range []string{"a1", "b1"} {
+		r.branch(name).send("p", 1, "/a", 1)
+		c.await(name, client.StateUp)
+	}
+	r.setHour(48)
+	var hours map[string]int
+	c.awaitTotals(func(store *totals.Store) error {
+		hours = map[string]int{}
+		for hour := range int64(48) {
+			record, _ := store.Get(totals.PeriodOf(corewindow.Calendar{Hour: 3600}, totals.Hour, began+3600*hour), nil)
+			for _, e := range record.Entries {
+				hours[e.Branch]++
+			}
+		}
+		if hours["a1"] < 3 {
+			return fmt.Errorf("the hours stored are %v", hours)
+		}
+		return nil
+	})
+	if hours["b1"] < hours["a1"]+10 {
+		t.Errorf("the fast shop has only %d hours stored, and the slow one has %d", hours["b1"], hours["a1"])
 	}
 }
 

@@ -48,7 +48,7 @@ func reportParts(q *Request) int { return len(q.Windows) + 1 }
 
 func (svc *Service) reportBytes(q *Request, branches int) int {
 	// Each month keeps an entry of each of its branches for each day. While a record is being read, it has one of every branch.
-	const entryBytes, records, recordsAtOnce = 400, 33, 4
+	const entryBytes, records, recordsAtOnce = 400, 34, 4
 	month := branches*(2*reportRowBytes+records*entryBytes) + len(svc.Ledger.Roster().Entries)*recordsAtOnce*entryBytes
 	return lookupBytes(svc, q, branches) + len(q.Windows)*month
 }
@@ -137,17 +137,18 @@ func (svc *Service) report(ctx context.Context, q reportQuestion) (*client.Repor
 	return report, nil
 }
 
-// A storedMonth has the records of a month. Days waits for those of its days, and of the day before it.
+// A storedMonth has the records of a month. Days waits for those of its days, and of the month and the day before it.
 type storedMonth struct {
 	month *totals.Record
-	days  func() (days []*totals.Record, before *totals.Record)
+	days  func() (days, before []*totals.Record)
 }
 
 // readMonth reads the days in a group, so that the branches are asked meanwhile.
 func (svc *Service) readMonth(group *errgroup.Group, q reportQuestion, month window.Date) storedMonth {
 	p, wanted := q.period(month), svc.mayCover(q.Request)
-	days := sync.OnceValues(func() ([]*totals.Record, *totals.Record) {
-		return svc.storedRecords(wanted, p.Parts(q.calendar)...), svc.storedRecords(wanted, totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
+	days := sync.OnceValues(func() (days, before []*totals.Record) {
+		before = svc.storedRecords(wanted, totals.PeriodOf(q.calendar, totals.Month, p.Since-1), totals.PeriodOf(q.calendar, totals.Day, p.Since-1))
+		return svc.storedRecords(wanted, p.Parts(q.calendar)...), before
 	})
 	group.Go(func() error {
 		days()
@@ -179,9 +180,9 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 	if refusal != nil && !errors.Is(refusal, schedule.ErrWindow) && !errors.Is(refusal, answer.ErrWhere) {
 		return nil, refusal
 	}
-	days, dayBefore := stored.days()
-	// The day before has the labels of a branch that left on the first.
-	records, closed := slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic.Closed
+	days, before := stored.days()
+	// The earlier records have the labels of a branch that left before any of these days was stored.
+	records, closed := slices.Concat(before, days, []*totals.Record{stored.month}), traffic.Closed
 	if refusal != nil {
 		closed = svc.openScope(q.in(item.Window{Since: p.Since, Until: p.Until}), svc.Now(), true).leftOut
 	}

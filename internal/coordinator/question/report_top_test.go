@@ -21,7 +21,7 @@ func TestObjectsAreAskedForAtOnceIfTheStoreHasTrafficThatTheyLack(t *testing.T) 
 		"a branch has answered since":        {&totals.Top{Traffic: 10}, 11, 5, false},
 		"only days have a branch, long away": {&totals.Top{Traffic: 10}, 10, 6, false},
 	} {
-		days := func() ([]*totals.Record, *totals.Record) { return []*totals.Record{with(5), with(c.aDay)}, nil }
+		days := func() (_, _ []*totals.Record) { return []*totals.Record{with(5), with(c.aDay)}, nil }
 		if s := (storedTops{month: c.top, records: storedMonth{with(c.month), days}, counter: 1}); s.mayCover() != c.wantMayCover {
 			t.Errorf("%s: want %v", name, c.wantMayCover)
 		}

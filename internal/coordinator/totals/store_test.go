@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 var (
@@ -110,6 +111,27 @@ func TestAnEntryIsWholeOnlyIfItFollowsItsPeriodAndEveryRevisionOfThat(t *testing
 				t.Errorf("%s: it has the flaws %b, want %b", name, got, test.want)
 			}
 		}
+	}
+}
+
+// The new disk's logs begin in the middle of a day, so it has only some of the lines that are stored.
+func TestAMonthStaysWholeIfANewDiskIsGivenSomeOfItsLinesAgain(t *testing.T) {
+	if knownbug.Open(t, 4601, "seconds of the month are whole") {
+		return
+	}
+	days := december.Parts(utc)
+	s := newStore(t.TempDir(), window.Revision{Number: 2, Touched: window.Period{days[29].Since + 43200, december.Until}, AfterLoss: true})
+	add(t, s, december, entry(1, 5, 0, 3100))
+	add(t, s, december, entry(2, 0, WrittenOff, 150))
+	for _, day := range days {
+		add(t, s, day, entry(1, 5, 0, 100))
+	}
+	add(t, s, days[29], entry(2, 0, WrittenOff, 50))
+	add(t, s, days[30], entry(2, 1, WrittenOff, 100))
+	sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss)
+	must(t, err)
+	if a := sums["a"]; a.Values[1] != 3100 || a.Whole != december.Until-december.Since {
+		t.Errorf("it has %d, and %d seconds of the month are whole", a.Values[1], a.Whole)
 	}
 }
 
