@@ -221,7 +221,7 @@ func (c *Caller) Moved(now time.Duration) {
 }
 
 func (c *Caller) gather(now time.Duration, p piece, wire int) error {
-	c.lastSign = now
+	c.lastSign, c.lastGathered = now, now
 	if p.flags.priority() != Exempt {
 		c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
 	}
@@ -313,7 +313,9 @@ func (c *Caller) slowness(now time.Duration) time.Duration {
 }
 
 // Silent reports whether all probes have gone unanswered, where a long queue cannot explain that. Other links have only IdleTimeout.
-func (c *Caller) Silent() bool { return c.drainsSoon() && c.probes >= allProbes }
+func (c *Caller) Silent() bool {
+	return c.drainsSoon() && c.probes >= allProbes && (!c.onStream() || c.lastProbe-c.waitingSince > c.streamPatience()+c.path.rtt())
+}
 
 func (c *Caller) signal(now time.Duration) (frame, func()) {
 	if len(c.grants) > 0 {
