@@ -70,3 +70,4 @@
 | [4309](4309-prewarm-listed-a-cached-post.md) | `prewarm` listed a cached POST, and text that a shell expands |
 | [4310](4310-one-short-batch-silenced-alerts.md) | One short batch silenced a shop's alerts |
 | [4311](4311-a-late-start-passed-for-a-whole-month.md) | A late start passed for a whole month, and a history dropped months |
+| [4602](4602-a-removed-shop-lost-its-labels.md) | A removed shop lost its labels in its last month |

@@ -175,3 +175,4 @@
 | [4060](4060-an-older-build-left-a-stale-total-open.md) | A total that b2086de3 left stale passes for whole until its shop answers (open) |
 | [4202](4202-a-day-read-during-an-import-stayed-incomplete.md) | A day that was fetched during an import stayed incomplete |
 | [4277](4277-a-torn-line-spoilt-a-lost-disks-months.md) | A torn line on a new machine spoilt every stored month |
+| [4601](4601-kept-logs-spoil-a-stored-month-open.md) | Logs that are read again after a dead disk make a stored month incomplete (open) |

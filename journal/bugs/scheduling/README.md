@@ -98,3 +98,4 @@
 | [4006](4006-histories-starved-each-other.md) | Histories were admitted point by point, and starved each other |
 | [4008](4008-each-layer-had-its-own-deadline.md) | Each layer had a deadline of its own, or none |
 | [4276](4276-a-branch-that-sent-pages-was-late.md) | A branch that was sending pages was called late |
+| [4603](4603-one-slow-link-holds-up-all-totals-open.md) | One slow link holds up the totals of every shop (open) |

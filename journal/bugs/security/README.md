@@ -59,3 +59,4 @@
 | [4017](4017-a-revoked-machines-snapshot-came-back.md) | A revoked machine's snapshot came back with its successor |
 | [4352](4352-waiting-lines-kept-clients.md) | Waiting lines kept visitors' addresses in the outbox |
 | [4100](4100-clients-outlived-their-retention.md) | Clients' addresses outlived their retention |
+| [4600](4600-clients-stayed-in-an-outbox.md) | Clients stayed in an outbox past their retention |

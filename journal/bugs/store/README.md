@@ -152,5 +152,5 @@
 | [4103](4103-a-gap-hid-a-producers-own-other-key.md) | A gap hid a producer's own key `(other)` |
 | [4104](4104-a-restored-shop-left-its-whole-month.md) | A restored shop left its whole month |
 | [4105](4105-the-costliest-questions-pass-400-mb-open.md) | The costliest questions still take a branch past 400 MB (open) |
-| [4108](4108-other-spaces-pass-for-a-duplicate-open.md) | A log's batch with other counts by status passes for a duplicate (open) |
 | [4109](4109-an-empty-backup-needed-a-person.md) | The restore of an empty backup needed a person |
+| [4108](4108-other-spaces-pass-for-a-duplicate.md) | A log's batch with other counts by status passed for a duplicate |
