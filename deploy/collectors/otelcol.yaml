@@ -10,6 +10,7 @@ extensions:
 receivers:
   file_log:
     # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
+    # If you have imported that file, compress it before the first start. Otherwise its time is a gap.
     include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
     # It reads one file at a time, the rotated one first, so that lines come in order.
     max_concurrent_files: 2

@@ -62,6 +62,9 @@ type heldLines struct {
 	// Spans is never changed in place. In an earlier release's state it is nil, and Sum is that of heldFile up to To.
 	Spans *[]span `json:"spans,omitzero"`
 	Sum   uint32  `json:"sum,omitzero"`
+	// Lines that came over HTTP cannot wait, and may have counted with open Doubts. They are from the Unix time DoubtedSince on.
+	Doubts       *accesslog.OpenDoubts `json:"doubts,omitzero"`
+	DoubtedSince int64                 `json:"doubted_since,omitzero"`
 }
 
 func (h heldLines) isEmpty() bool { return h.From == h.To }

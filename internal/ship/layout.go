@@ -5,7 +5,7 @@ import "time"
 // Lines whose layout is unclear wait for a flag. That may take days, in which the log is rotated.
 // So the reader goes on following the log, and notes where the lines are (held.go). They are counted
 // once the layout is declared, or once later lines have shown that a visitor had only sent an odd header.
-// Lines that come over HTTP wait at their sender instead (received.go).
+// Lines that come over HTTP wait at their sender instead, or count while their doubts stay open (received.go).
 
 const (
 	// judgedBytes is how much of the held lines is read at once.
@@ -37,7 +37,11 @@ func (r *reader) settleLayout(c chunk) bool {
 		r.parser.Accept()
 	}
 	wasUnclear := r.unclear != nil
-	r.unclear, r.judged = r.parser.Settle(), time.Now()
+	if r.Inbox != nil && c.held == 0 {
+		r.unclear = r.settleReceived()
+	} else {
+		r.unclear, r.judged = r.parser.Settle(), time.Now()
+	}
 	if r.unclear != nil {
 		return false
 	}

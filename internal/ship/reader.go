@@ -419,6 +419,7 @@ func (r *reader) cut(c chunk) bool {
 	}
 	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
 	lines.unwatched = unwatched{c.unwatched, r.at.Doubted, window.Step(cmp.Or(heard.HourSeconds, int64(time.Hour/time.Second)))}
+	r.reopenDoubts()
 	lines.addAround(r.parser, c.lines, c.cuts)
 	if !c.more {
 		lines.doubtUpTo(lines.present)
@@ -438,7 +439,7 @@ func (r *reader) cut(c chunk) bool {
 	}
 	for _, b := range lines.sealed {
 		if r.Inbox != nil && b.Earliest > 0 { // a sender's backlog may be older than the first lines that came
-			r.at.Began = min(r.at.Began, b.Earliest)
+			r.at.Began, r.at.Held.DoubtedSince = min(r.at.Began, b.Earliest), min(r.at.Held.DoubtedSince, b.Earliest)
 		}
 	}
 

@@ -23,10 +23,14 @@ const (
 	sumsGap      = "the outbox has lost the sums by which it knows a retry"
 	clashGap     = "two lines have the same file, offset and second, so others may have passed for retries: give each sender a token of its own"
 	holeGap      = "a sender's offsets show that some of its log's lines never came: it has dropped them, or filters them"
+	doubtedGap   = "lines whose layout was unclear have counted, and the layout has then been declared or has changed"
 	forgottenGap = "lines came that may have been counted before, as from a sender that has lost its place"
 )
 
-var errSendersBehind = errors.New("its senders may still hold lines")
+var (
+	errSendersBehind = errors.New("its senders may still hold lines")
+	errStillDoubted  = errors.New("the layout of its last lines is unclear: await an ordinary line, or give --log-format or --fields")
+)
 
 // receiving is the reader's state for this file.
 type receiving struct {
@@ -36,6 +40,8 @@ type receiving struct {
 	// turnedAway is when a request last had lines whose layout was unclear, and whyTurnedAway is the parser's advice.
 	turnedAway    time.Time
 	whyTurnedAway error
+	// whyDoubted is its advice for the lines that have counted with open doubts.
+	whyDoubted error
 	// offsetsChecked is the time of the last checkOffsets. No hole is given up before holesUntil.
 	offsetsChecked, holesUntil time.Time
 }
@@ -109,6 +115,9 @@ func (r *reader) receive() (c chunk, err error) {
 	if !more && r.at.Held.isEmpty() && time.Since(r.turnedAway) < sendersPause {
 		return c, needsFlag{r.whyTurnedAway} // the lines that have counted since may be another sender's
 	}
+	if !more && r.at.Held.Doubts != nil {
+		return c, needsFlag{cmp.Or(r.whyDoubted, errStillDoubted)}
+	}
 	return c, nil
 }
 
@@ -161,11 +170,40 @@ func (r *reader) addHoleGap(holes []receive.Hole) {
 	for _, h := range holes {
 		since, until = min(since, cmp.Or(h.After, r.at.Began)-disorder), max(until, cmp.Or(h.Before, now)+disorder)
 	}
+	r.addGapBetween(since, min(until, now), holeGap)
+}
+
+// addGapBetween makes a gap between two Unix times pending.
+func (r *reader) addGapBetween(since, until int64, reason string) {
 	batch := client.NewLogBatch(0, r.Rules.Counters...)
-	batch.AddGap(timeOf(since), timeOf(min(until, now)), holeGap)
+	batch.AddGap(timeOf(since), timeOf(until), reason)
 	r.pending = append(r.pending, storedBatch{batch, label{Earliest: noLines}})
 	r.gapsFound.Inc()
-	r.warn("lines may be missing, so the answers that they could change are incomplete", "why", holeGap, "since", timeOf(since))
+	r.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason, "since", timeOf(since))
+}
+
+// reopenDoubts has a chunk judged with the doubted lines that have counted. Those are a gap once no line can clear them.
+func (r *reader) reopenDoubts() {
+	if held := &r.at.Held; held.Doubts != nil && !r.parser.Reopen(held.Doubts) {
+		r.addGapBetween(held.DoubtedSince, time.Now().Unix(), doubtedGap)
+		held.Doubts, held.DoubtedSince, r.whyDoubted = nil, 0, nil
+	}
+}
+
+// settleReceived returns why the lines that have just been parsed cannot count, or nil.
+func (r *reader) settleReceived() error {
+	held := &r.at.Held
+	doubts, advice := r.parser.SettleOrLeaveOpen()
+	switch {
+	case doubts != nil:
+		held.Doubts, r.whyDoubted = doubts, cmp.Or(advice, r.whyDoubted)
+		held.DoubtedSince = cmp.Or(held.DoubtedSince, r.at.LastLine, time.Now().Unix())
+	case advice != nil:
+		return advice
+	default:
+		held.Doubts, held.DoubtedSince, r.whyDoubted = nil, 0, nil
+	}
+	return nil
 }
 
 // turnAway has the senders keep lines whose layout is unclear, and send them again. The outbox must not store their text.

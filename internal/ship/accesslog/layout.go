@@ -120,6 +120,8 @@ const (
 // A backlog has the doubted lines of one outline that clear ones have not outnumbered.
 type backlog struct {
 	lines int
+	// unusual counts those that lack the usual shape, or cannot be read as usual.
+	unusual int
 	// order and last number the first and the last of them, among all the lines that vote.
 	order, last int
 	// shape is that of the first, and usualShape that of the clear lines before it. Only clear lines
@@ -223,7 +225,10 @@ func (p *Parser) voteAgainst(outline uint32, text string) {
 		}
 		u.backlogs[outline] = b
 	}
-	b.lines, b.last = b.lines+1, u.votes
+	b.lines, b.last, b.sample = b.lines+1, u.votes, cmp.Or(b.sample, text)
+	if line.doubt.strength != usual || !p.hasUsualShape() {
+		b.unusual++
+	}
 	b.doubted, b.hasOwnDoubt = b.doubted|line.doubted, b.hasOwnDoubt || line.isOwnDoubt || line.doubted == 0
 }
 
@@ -250,12 +255,16 @@ func (p *Parser) Settle() error {
 // first returns the oldest backlog that lines must wait for, or nil.
 func (u *unsettled) first() (first *backlog) {
 	for _, b := range u.backlogs {
-		isStray := b.lines <= mostStrays && !b.contested && b.last < u.lastClear
-		if b.lines > 0 && !isStray && (first == nil || b.order < first.order) {
+		if u.waitsFor(b) && (first == nil || b.order < first.order) {
 			first = b
 		}
 	}
 	return first
+}
+
+func (u *unsettled) waitsFor(b *backlog) bool {
+	isStray := b.lines <= mostStrays && !b.contested && b.last < u.lastClear
+	return b.lines > 0 && !isStray
 }
 
 // Judge returns a function for more lines than can be settled at once. Give it the lines that this
