@@ -40,7 +40,8 @@ func (s *orderedSender) expectDoubts(err error) {
 	if !isWait(err) || s.ship.reader.reachedEnd.Load() != nil {
 		s.t.Fatalf("it vouches for doubted lines: %v", err)
 	}
-	if _ = s.poll(); len(s.gaps()) > 0 {
+	_ = s.poll() // it gives the same error
+	if len(s.gaps()) > 0 {
 		s.t.Fatalf("a later line may clear them, but it has the gaps %v", s.gaps())
 	}
 }
