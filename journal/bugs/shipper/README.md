@@ -336,3 +336,6 @@
 | [4173](4173-a-restart-after-a-slow-compile-was-a-gap.md) | A restart after a slow compile was a gap |
 | [4174](4174-abandoned-fetches-were-missing-from-the-origins.md) | Abandoned fetches were missing from the origins |
 | [4175](4175-a-killed-squid-5-with-several-workers-leaves-no-mark-open.md) | A killed Squid 5 with several workers leaves no mark (open) |
+| [4554](4554-odd-lines-blocked-a-collector.md) | Odd lines blocked a collector until a person gave a flag |
+| [4555](4555-first-odd-lines-block-a-collector-open.md) | Odd lines can still block a collector before its log has settled (open) |
+| [4556](4556-collector-repeats-an-import-open.md) | A collector that sends an imported file leaves a gap (open) |
