@@ -84,7 +84,7 @@ func (g *group) place(b *Batch) *manifest.Placement {
 	if ahead := g.opts.Now().Unix() - g.now; abs(ahead) > g.tolerance() {
 		wallAhead = ahead
 	}
-	uncounted := b.lacksKeys || b.partial != 0 && !b.lines.Ended.IsZero()
+	uncounted := b.lacksKeys || (b.partial != 0 || len(b.parts) > 0) && !b.lines.Ended.IsZero()
 	p := &manifest.Placement{Blank: b.Len() == 0 && !uncounted, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
 	p.SpacesDigest = b.spacesDigest
 	ended, strays := b.lines.Ended, b.lines.Strays

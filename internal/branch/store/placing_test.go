@@ -347,6 +347,19 @@ func TestAnEmptyBatchThatStandsForLinesMarksTheirWindow(t *testing.T) {
 	m.wantLines(minutes(5), minutes(10), 0, item.CountersFull)
 }
 
+func TestABatchThatOnlyMarksASpaceIsPlacedAtTheTimeOfItsLines(t *testing.T) {
+	m := newShop(t)
+	m.ship(endedAt(minutes(0)), one("/a", 1))
+	m.wait(21)
+	b := m.s.NewBatch("", 0)
+	b.OfLog(new(endedAt(minutes(6))))
+	b.NamesOf(item.Origins, 1, 1)
+	must(m.s.Apply(context.Background(), b))
+	if got := m.s.LastPlaced(); got != minutes(6) {
+		t.Errorf("it is placed at %d, want %d", got, minutes(6))
+	}
+}
+
 func TestABacklogWithSlowTimesMarksAllOfItsOutage(t *testing.T) {
 	m := newShop(t)
 	m.wait(1)

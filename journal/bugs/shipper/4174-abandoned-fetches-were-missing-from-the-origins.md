@@ -8,6 +8,6 @@
 
 **Fix.** Such a fetch leaves the origins partly counted, and still adds its time under the status 000. At a request's end, the module also looks at the subrequests that were still waiting: slices, includes, updates and mirrors. On a real shop that was not enough: the branch dropped a space's mark if its batch had no counts, and now keeps it.
 
-**Test.** `accesslog.TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`, and `deploy.TestALoneFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`.
+**Test.** `store.TestABatchThatOnlyMarksASpaceIsPlacedAtTheTimeOfItsLines`, `accesslog.TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`, and `deploy.TestALoneFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted`.
 
-**Cost.** Where clients often leave before a slow origin answers, `--of origin` is often partly counted. No other space is. A batch that has only such a mark is dated by its arrival, so if it is shipped late, its mark is in a later window.
+**Cost.** Where clients often leave before a slow origin answers, `--of origin` is often partly counted. No other space is.
