@@ -9,35 +9,55 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // acceptedFile holds acceptances. The marks know of accepted losses too, but fleet.db may be put
 // back from a backup while the saved views stay, and those may hold reports from before a loss.
-const acceptedFile = "accepted.json"
+// The whole folder may go back too, so a lone coordinator keeps a copy beside its note, with acceptedSuffix.
+const acceptedFile, acceptedSuffix = "accepted.json", ".accepted"
 
 type acceptances struct {
+	// Fleet tells the copy beside the note from that of an earlier fleet.
+	Fleet string `json:"fleet,omitempty"`
 	// Since has, for each branch with an accepted loss, the first generation whose reports hold.
 	Since map[string]uint64 `json:"since"`
 	// Rollbacks counts the starts at which a branch's mark was older than that.
 	Rollbacks map[string]uint64 `json:"rollbacks,omitempty"`
+	// WrittenOff has that field of each mark.
+	WrittenOff map[string][]window.Period `json:"written_off,omitempty"`
+}
+
+// acceptedCopy returns the path of the copy beside the note, or "" if there is none.
+func (n *Node) acceptedCopy() string {
+	if n.shared != nil || n.config.Note == "" {
+		return ""
+	}
+	return n.config.Note + acceptedSuffix
 }
 
 // saveAccepted keeps a restart from using reports that an accepted loss has made void, whether or not the marks reach the store.
 func (n *Node) saveAccepted() error {
 	n.accepting.Lock()
 	defer n.accepting.Unlock()
-	now := acceptances{n.ledger.Voided(), n.rollbacks}
+	now := acceptances{n.fleetID(), n.ledger.Voided(), n.rollbacks, n.ledger.WrittenOff()}
 	text, _ := json.Marshal(now) // strings and numbers cannot fail
-	if len(now.Since)+len(now.Rollbacks) == 0 || string(text) == n.accepted {
+	if len(now.Since)+len(now.Rollbacks)+len(now.WrittenOff) == 0 || string(text) == n.accepted {
 		return nil
 	}
 	if err := durable.Replace(filepath.Join(n.config.Dir, acceptedFile), text); err != nil {
 		return err
 	}
 	n.accepted = string(text)
+	if path := n.acceptedCopy(); path != "" {
+		if err := durable.Replace(path, text); err != nil {
+			n.log.Warn("cannot keep the accepted losses beside the note, so an old data folder would forget them", "error", err)
+		}
+	}
 	return nil
 }
 
@@ -61,14 +81,19 @@ func (n *Node) followAccepted(ctx context.Context) {
 }
 
 // voidForgottenReports voids the saved reports of each branch whose accepted loss the ledger has
-// forgotten. If that cannot be read or saved, it removes all the saved views instead.
+// forgotten, and gives its mark back the periods that were written off. If the file cannot be read
+// or saved, it removes all the saved views instead.
 func (n *Node) voidForgottenReports() error {
 	path := filepath.Join(n.config.Dir, acceptedFile)
 	saved, err := readAcceptances(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err == nil {
-		err = n.countRollbacks(saved)
+	copied, bad := readAcceptances(n.acceptedCopy())
+	if bad != nil || copied.Fleet != n.fleetID() {
+		copied = acceptances{}
+	}
+	n.restoreWrittenOff(saved)
+	n.restoreWrittenOff(copied)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = n.countRollbacks(acceptances{Since: highest(saved.Since, copied.Since), Rollbacks: highest(saved.Rollbacks, copied.Rollbacks)})
 	}
 	if err == nil {
 		n.fleet.SetRollbacks(n.rollbacks)
@@ -79,12 +104,33 @@ func (n *Node) voidForgottenReports() error {
 	if err := n.engine.DropSaved(); err != nil {
 		return fmt.Errorf("drop saved views: %w", err)
 	}
-	return os.Remove(path)
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (n *Node) restoreWrittenOff(saved acceptances) {
+	for branch, periods := range saved.WrittenOff {
+		if mark := n.ledger.Mark(branch); !slices.Equal(mark.WrittenOff, periods) {
+			mark.WrittenOff = periods // the merge unites them
+			n.ledger.Raise(branch, mark)
+		}
+	}
+}
+
+// highest returns the greater value of each key.
+func highest(a, b map[string]uint64) map[string]uint64 {
+	both := map[string]uint64{}
+	maps.Copy(both, a)
+	for key, value := range b {
+		both[key] = max(both[key], value)
+	}
+	return both
 }
 
 func (n *Node) countRollbacks(saved acceptances) error {
-	n.rollbacks = map[string]uint64{}
-	maps.Copy(n.rollbacks, saved.Rollbacks)
+	n.rollbacks = maps.Clone(saved.Rollbacks)
 	for branch, generation := range saved.Since {
 		if n.ledger.Mark(branch).Since < generation {
 			n.rollbacks[branch]++

@@ -35,6 +35,9 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	if !dryRun {
 		n.log.Warn("an administrator has accepted the fleet's state as it is", "by", n.http.Caller(r), "reason", request.Reason,
 			"roster_version", report.Version, "written_off", report.WrittenOff, "ended_invitations", report.EndedInvitations)
+		if err := n.fleet.SaveLostZones(); err != nil {
+			n.log.Error("cannot save the zones that the store has lost: set the fleet's zone before this coordinator restarts", "error", err)
+		}
 		if report.Branches == 0 {
 			if err := n.ReloadEditedRoster(r.Context()); err != nil {
 				n.log.Error("no roster is left: give one with 'treetop roster'", "error", err)

@@ -14,8 +14,12 @@ const zonePatience = 5 * time.Second
 // zonesAfter returns the fleet's zones once one has been chosen. If nothing has been counted it holds for the past too, as an import needs.
 func (n *Node) zonesAfter(ctx context.Context, zone string) client.Zones {
 	before := n.ledger.Settings().Zones
-	if cmp.Or(zone, "UTC") != cmp.Or(before.Zone, "UTC") && n.hasCountedNothing(ctx) {
-		return client.Zones{Zone: zone}
+	if cmp.Or(zone, "UTC") != cmp.Or(before.Zone, "UTC") {
+		if lost, found := n.fleet.LostZones(zone); found {
+			return client.Zones{Zone: zone, EarlierZones: lost.EarlierZones}
+		} else if n.hasCountedNothing(ctx) {
+			return client.Zones{Zone: zone}
+		}
 	}
 	return before.Changed(zone, n.config.Now().Unix(), n.hourSeconds())
 }

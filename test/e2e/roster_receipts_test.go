@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func (r *rig) awaitInFile(path, text string, has bool) {
@@ -162,6 +164,49 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 			}
 			if got := must(c.api.Settings(t.Context()))(t); !slices.Equal(got.DropParams, []string{"token"}) {
 				t.Errorf("the settings are %+v", got)
+			}
+		})
+	}
+}
+
+// zonesAfterATheft sets a zone after the last backup, and again once the stolen store has been restored.
+func zonesAfterATheft(t *testing.T, again string) client.Zones {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	c.awaitReadyOrWaiting()
+	r.changeSettings(c, func(s *client.Settings) { s.DropParams = []string{"token"} })
+	c.stop()
+	r.copyDir("backup", "coordinator0")
+	c = r.coordinator(0)
+	c.awaitReadyOrWaiting()
+	r.changeSettings(c, func(s *client.Settings) { s.Zone = "Europe/Berlin" })
+	r.branch("b1").send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1")
+	r.awaitInFile("b1/receipts", "Berlin", true)
+	c.stop()
+	r.copyDir("coordinator0", "backup")
+	must(pki.Rotate(r.path("pki"), true))(t)
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	c.accept()
+	c.awaitTop("", "exact /a=1")
+	r.awaitInFile("b1/receipts", "Berlin", false)
+	c.stop()
+	c = r.coordinator(0)
+	c.awaitReady()
+	if got := must(c.api.Settings(t.Context()))(t); got.Zone != "" {
+		t.Errorf("a receipt under a stolen seal has set the zone %s", got.Zone)
+	}
+	r.changeSettings(c, func(s *client.Settings) { s.Zone = again })
+	return must(c.api.Settings(t.Context()))(t).Zones
+}
+
+func TestAZoneThatATheftLostHoldsForThePastOnceItIsSetAgain(t *testing.T) {
+	t.Parallel()
+	for zone, earlier := range map[string]int{"Europe/Berlin": 0, "Asia/Kolkata": 1} {
+		t.Run(path.Base(zone), func(t *testing.T) {
+			if got := zonesAfterATheft(t, zone); len(got.EarlierZones) != earlier {
+				t.Errorf("the zones are %+v, want %d earlier ones", got, earlier)
 			}
 		})
 	}

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks(t *testing.T) {
@@ -53,6 +56,43 @@ func TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks(t *testing.T) {
 	must(c.api.SetRoster(t.Context(), rosterOf("a1", "a2"), client.RosterEdit{}))(t)
 	c.awaitTop("", "exact /a=1001")
 	want("/v1/top?k=1", "")
+}
+
+func TestABranchThatIsRemovedAfterARestoreIsNamedInWindowsSinceTheBackup(t *testing.T) {
+	removeAfterARestore(t, true)
+}
+
+func TestABranchThatFirstCountedAfterTheBackupIsNamedOnceItIsRemoved(t *testing.T) {
+	if knownbug.Open(t, 4504, "removed is .., want a2") {
+		return
+	}
+	removeAfterARestore(t, false)
+}
+
+func removeAfterARestore(t *testing.T, countedBeforeTheBackup bool) {
+	r := newRig(t, 1, "a1", "a2")
+	coordinatorsHour, branchsHour := func(c *coordinator.Config) { c.Hour = 2 * time.Second }, func(c *branch.Config) { c.Hour = 2 * time.Second }
+	c, a2 := r.coordinator(0, coordinatorsHour), r.branch("a2", branchsHour)
+	r.branch("a1", branchsHour).send("p", 1, "/a", 1)
+	total := "1"
+	if countedBeforeTheBackup {
+		a2.send("q", 1, "/a", 1)
+		total = "2"
+	}
+	c.awaitTop("", "exact /a="+total)
+	c.stop()
+	r.copyDir("backup", "coordinator0")
+	since := time.Now().Truncate(2 * time.Second).Add(2 * time.Second)
+	time.Sleep(time.Until(since)) // marks go by the real clock
+	a2.send("p", 1, "/a", 1000)
+	a2.stop()
+	r.copyDir("coordinator0", "backup")
+	c = r.coordinator(0, coordinatorsHour)
+	c.awaitReady()
+	must(c.api.SetRoster(t.Context(), rosterOf("a1"), client.RosterEdit{Remove: true}))(t)
+	if got := c.top("since=" + since.UTC().Format(time.RFC3339)).Removed; len(got) != 1 {
+		t.Errorf("removed is %+v, want a2", got)
+	}
 }
 
 // The question waits for a link that is cut, while one branch is taken off the roster and another is put back.

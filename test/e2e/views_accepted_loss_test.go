@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // "Once accept-loss has returned, no report from before the loss bounds the branch."
@@ -158,5 +159,42 @@ func TestASavedReportDoesNotReturnAtACoordinatorThatOnlyHeardOfTheAcceptance(t *
 	c = r.coordinator(0)
 	c.accept()
 	c.stop()
+	wantNoSavedReportOfTheLostDisk(r)
+}
+
+func TestALoneCoordinatorThatGoesBackStillKnowsWhatWasWrittenOff(t *testing.T) {
+	t.Parallel()
+	for name, putBack := range map[string]func(*rig){
+		"fleet.db":         func(r *rig) { r.check(os.Rename(r.path("old/fleet.db"), r.path("coordinator0/fleet.db"))) },
+		"the whole folder": func(r *rig) { r.copyDir("coordinator0", "old") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "a", "b")
+			c, b := loseADiskWhoseReportIsSaved(r, func() { r.copyDir("old", "coordinator0") })
+			must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+			b.stop()
+			c.stop()
+			putBack(r)
+			for range 2 {
+				c = wantNoSavedReportOfTheLostDisk(r)
+				if got := c.top("").WrittenOff; len(got) != 1 || got[0].Branch != "b" {
+					t.Errorf("written_off is %+v, want b", got)
+				}
+				c.stop()
+			}
+		})
+	}
+}
+
+func TestAnAcceptedLossOutlastsTheCoordinatorsFolderAndNote(t *testing.T) {
+	if knownbug.Open(t, 4503, "yet b is counted at seq 1") {
+		return
+	}
+	r := newRig(t, 1, "a", "b").withoutNotes()
+	c, b := loseADiskWhoseReportIsSaved(r, func() { r.copyDir("old", "coordinator0") })
+	must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+	b.stop()
+	c.stop()
+	r.copyDir("coordinator0", "old")
 	wantNoSavedReportOfTheLostDisk(r)
 }

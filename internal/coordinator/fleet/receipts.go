@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -45,6 +46,8 @@ type ownReceipts struct {
 	mu    sync.Mutex
 	rules roster.Rules
 	all   []ownReceipt
+	// lost is what noteLostZones has kept.
+	lost client.Settings
 }
 
 func (f *Fleet) ownReceipts() []ownReceipt {
@@ -73,13 +76,16 @@ func (f *Fleet) nameReceipts() *wire.Receipts {
 	return named
 }
 
-// showReceipts gives the ledger those that a coordinator has sealed, and no thief can have.
+// showReceipts gives the ledger those that a coordinator has sealed, and no thief can have. Of the others it notes only the zones.
 func (f *Fleet) showReceipts(shown *wire.Receipts) {
 	for _, r := range shown.GetWhole() {
 		var text receiptText
 		part, by, ok := f.config.Identity.Unseal(r.GetSeal())
-		if ok && !by.Stolen && slices.Equal(part, sealedPart(r.Text)) && json.Unmarshal(r.Text, &text) == nil &&
-			text.Settings.Version < time.Now().Add(mostVersionAhead).UnixMilli() {
+		switch {
+		case !ok || !slices.Equal(part, sealedPart(r.Text)) || json.Unmarshal(r.Text, &text) != nil:
+		case by.Stolen:
+			f.noteLostZones(text.Settings)
+		case text.Settings.Version < time.Now().Add(mostVersionAhead).UnixMilli():
 			f.ledger.ShowReceipt(text.Receipt)
 		}
 	}

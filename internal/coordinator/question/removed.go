@@ -57,7 +57,8 @@ func (svc *Service) removedFrom(q *Request, asked *answer.Roster) (removed []cli
 	}
 	since = max(since, svc.OldestKept())
 	for _, b := range svc.removed.list(svc.Ledger, asked) {
-		if b.LastSeen.Unix() >= since {
+		// A store that was put back does not know whom it heard after its backup.
+		if max(b.LastSeen.Unix(), svc.Restored.Unix()) >= since {
 			removed = append(removed, b)
 		}
 	}

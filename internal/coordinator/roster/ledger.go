@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
 	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/prefetch"
 )
 
@@ -243,6 +244,17 @@ func (l *Ledger) Voided() map[string]uint64 {
 		}
 	})
 	return since
+}
+
+// WrittenOff returns that field of each mark that has any.
+func (l *Ledger) WrittenOff() map[string][]window.Period {
+	periods := map[string][]window.Period{}
+	l.marks.each(func(_ *markShard, held *heldMark) {
+		if len(held.mark.WrittenOff) > 0 {
+			periods[held.branch] = held.mark.WrittenOff
+		}
+	})
+	return periods
 }
 
 // Raise is RaiseBy on a word that cannot be revoked.

@@ -43,6 +43,18 @@ func (z Zones) Changed(to string, now, hour int64) Zones {
 	return Zones{to, earlier[max(0, len(earlier)-mostEarlierZones):]}
 }
 
+// ArePossible reports whether changes up to the Unix time now can have made z.
+func (z Zones) ArePossible(now int64) bool {
+	var since int64
+	for _, earlier := range z.EarlierZones {
+		if _, err := LoadZone(earlier.Zone); err != nil || earlier.Until < since || earlier.Until > now {
+			return false
+		}
+		since = earlier.Until
+	}
+	return len(z.EarlierZones) <= mostEarlierZones
+}
+
 // A Date is a number of days since 1 January 1970.
 type Date int64
 
