@@ -43,6 +43,10 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		Dialled            []string            `json:"dialled,omitempty"`
 		InReserve          int64               `json:"in_reserve,omitempty"`
 		Disagreement       string              `json:"disagreement,omitempty"`
+		Duplicate          bool                `json:"duplicate,omitempty"`
+		Gaps               bool                `json:"gaps,omitempty"`
+		NearKeyLimit       bool                `json:"near_key_limit,omitempty"`
+		Damaged            bool                `json:"damaged,omitempty"`
 		ClockOffsetSeconds *float64            `json:"clock_offset_seconds,omitempty"`
 		Backup             *client.BackupState `json:"backup,omitempty"`
 	}{Status: "ready", Behind: health.Behind, IdentityTrouble: n.config.Identity.InTrouble()}
@@ -50,6 +54,10 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		ready.Owed, ready.Unheard, ready.Dialled = health.Owed, health.Unheard, n.settings.coordinators()
 		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
 		ready.InReserve, ready.Backup = n.inReserve.Load(), n.backups.state()
+		ready.Gaps, ready.NearKeyLimit, ready.Damaged = n.feeds.toldOfGap.Load(), health.NearKeyLimit(), health.Damage != nil
+		for s := range n.knocker.knocks.Range {
+			ready.Duplicate = ready.Duplicate || s.(*session).duplicate.Load()
+		}
 		for _, why := range n.disagreements.Range {
 			ready.Disagreement = why.(string)
 		}

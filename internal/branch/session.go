@@ -51,6 +51,8 @@ type session struct {
 	known atomic.Uint64
 	// keepsMore means that the coordinator has a longer retention than the branch, or none.
 	keepsMore atomic.Bool
+	// duplicate is that field of the last request.
+	duplicate atomic.Bool
 }
 
 func (n *Node) newSession() link.Handler {
@@ -85,6 +87,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load(), hidden: int(s.hidden.Load())}
 	r.heard, r.clocks = s.node.hearTime(request)
 	r.uptimes = &s.uptimes
+	s.duplicate.Store(request.Duplicate)
 	s.known.Store(max(s.known.Load(), request.KnownSeq))
 	if reads := request.GetReads(); reads != nil {
 		if err := s.node.shippers.wait(ctx); err != nil {

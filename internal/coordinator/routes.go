@@ -98,6 +98,9 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if n.config.Identity.InTrouble() {
 		ready["identity_trouble"] = true
 	}
+	if time.Since(time.Unix(n.totalsFailedAt.Load(), 0)) < time.Hour {
+		ready["totals_trouble"] = true
+	}
 	if limits := n.engine.Limits(); limits != nil {
 		ready["limited_by"] = limits
 	}

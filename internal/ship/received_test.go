@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/receive"
 )
 
@@ -245,6 +246,35 @@ func TestARequestThatNeverComesIsAGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFilesLastLinesThatNeverComeAreAGap(t *testing.T) {
+	if knownbug.Open(t, 4509, "the last lines left no gap") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		postFile := func(key string) {
+			w.clock = time.Now()
+			r, offset := requestOf(w.lines(key, 3), 0), int64(0)
+			for i, record := range r.Records {
+				r.Records[i].Extent = receive.Extent{Log: 1, Offset: offset, Length: int32(len(record.Line))}
+				offset += int64(len(record.Line)) + 1
+			}
+			w.post(r)
+		}
+		postFile("/a")
+		w.lines("/dropped", 3)
+		time.Sleep(time.Hour)
+		postFile("/after-the-rotation")
+		for end := time.Now().Add(2 * sendersPause); time.Now().Before(end); time.Sleep(sendersPause / 4) {
+			w.must(w.read())
+		}
+		w.must(w.poll())
+		if len(w.gaps()) == 0 {
+			t.Errorf("the last lines left no gap, and the counts are %v", w.counted())
+		}
+	})
 }
 
 // expectGapOver demands a gap with some reason that covers a time.

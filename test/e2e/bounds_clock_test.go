@@ -3,9 +3,11 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
@@ -117,5 +119,33 @@ func TestTheOnlyBranchOfAFastCoordinatorIsBoundedInAClosedWindow(t *testing.T) {
 			return
 		}
 		lose(t, 2*3600)
+	})
+}
+
+func TestABranchIsBoundedInAWindowOfDaysInAnyZone(t *testing.T) {
+	t.Parallel()
+	boundedIn := func(t *testing.T, zone string) {
+		y := newYearOfShops(t, time.Hour, 1, zone, "a", "b")
+		start := y.today()
+		for day := range 6 {
+			y.trade(start.AddDate(0, 0, day))
+		}
+		y.eventually(func() error {
+			if answer := y.hq.top(""); answer.Status != client.Exact {
+				return errors.New(summary(answer))
+			}
+			return nil
+		})
+		y.stop("b")
+		y.hq.await("b", client.StateDown)
+		if answer := y.hq.top("last=72h"); answer.UnlistedUpper == nil {
+			t.Errorf("b has no bounds: %+v", answer.Missing)
+		}
+	}
+	t.Run("UTC", func(t *testing.T) { boundedIn(t, "UTC") })
+	t.Run("Berlin", func(t *testing.T) {
+		if !knownbug.Open(t, 4506, "b has no bounds") {
+			boundedIn(t, "Europe/Berlin")
+		}
 	})
 }

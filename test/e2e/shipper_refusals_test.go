@@ -3,15 +3,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // awaitComplaint waits for an answer without a window that lists the branch, with its shipper's words.
@@ -90,6 +94,48 @@ func TestASecondStartUnderAnotherPathLeavesNoWait(t *testing.T) {
 	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "in use by another shipper") {
 		t.Errorf("the branch expects the second start: %s", ready)
 	}
+}
+
+func TestARunWithOnceThatIsRefusedWhileItsBranchIsDownLeavesAMark(t *testing.T) {
+	if knownbug.Open(t, 4508, "exact without the refused log") {
+		return
+	}
+	s, _ := newTwoFollowedShop(t)
+	s.shop.stop()
+	s.follower.Dir, s.follower.Name, s.follower.Once = s.spool.Dir, "turned-away", true
+	s.wantFailure(s.follower, "in use by another shipper")
+	s.branchAtOneAddress("b1", len(item.DefaultCounters()))
+	s.wantMarkOfRefusal()
+}
+
+func TestAShipperWhoseTokenIsRefusedLeavesAMark(t *testing.T) {
+	if knownbug.Open(t, 4508, "exact without the refused log") {
+		return
+	}
+	s := newTwoLogShop(t, "own.log")
+	s.follower.Name = "turned-away"
+	s.shop.stop()
+	must(httpapi.AddToken(s.path("tokens"), httpapi.Token{Name: "shipper", Rights: []httpapi.Right{httpapi.Ingest}}))(t)
+	s.shop = s.branch("b1", func(c *branch.Config) { c.HTTP.Tokens = s.path("tokens") })
+	s.serve(time.Now(), "/a", s.follower)
+	s.follower.Client, s.follower.Once = must(client.New(client.Config{Servers: []string{s.shop.url}, Token: "wrong"}))(t), true
+	s.wantFailure(s.follower, "token")
+	s.wantMarkOfRefusal()
+}
+
+// wantMarkOfRefusal waits for an answer that names the refused log, or is exact.
+func (s *twoLogShop) wantMarkOfRefusal() {
+	s.Helper()
+	s.eventually(func() error {
+		switch _, text := s.hq.do("GET", "/v1/top?by=requests", ""); {
+		case strings.Contains(text, s.follower.Name):
+		case strings.Contains(text, `"status":"exact"`):
+			s.Errorf("the answer is exact without the refused log: %s", text)
+		default:
+			return errors.New(text)
+		}
+		return nil
+	})
 }
 
 func TestARunWithOnceRetiresNoLiveShippersFeed(t *testing.T) {

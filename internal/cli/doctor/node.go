@@ -67,14 +67,19 @@ type state struct {
 	Behind bool   `json:"behind"`
 	// IdentityTrouble is the node's own word, since the doctor may be able to read a file that the node cannot.
 	IdentityTrouble bool `json:"identity_trouble"`
-	// LimitedBy is a coordinator's.
-	LimitedBy []string `json:"limited_by"`
+	// These are a coordinator's.
+	LimitedBy     []string `json:"limited_by"`
+	TotalsTrouble bool     `json:"totals_trouble"`
 	// A branch gives these only on loopback, or for a token.
 	Coordinators       *int                `json:"coordinators"`
 	Dialled            []string            `json:"dialled"`
 	InReserve          int                 `json:"in_reserve"`
 	ClockOffsetSeconds *float64            `json:"clock_offset_seconds"`
 	Disagreement       string              `json:"disagreement"`
+	Duplicate          bool                `json:"duplicate"`
+	Gaps               bool                `json:"gaps"`
+	NearKeyLimit       bool                `json:"near_key_limit"`
+	Damaged            bool                `json:"damaged"`
 	Feeds              []client.Feed       `json:"feeds"`
 	Backup             *client.BackupState `json:"backup"`
 }
@@ -110,6 +115,9 @@ func checkRunning(ctx context.Context, n Node) (_ *state, findings []Finding) {
 	}
 	if s.IdentityTrouble {
 		findings = append(findings, check("identity").fail("the running node is not using what is in "+n.Identity, "Its log says why. The file must belong to the node's user."))
+	}
+	if s.TotalsTrouble {
+		findings = append(findings, check("totals").warn("in the last hour it could not use some of its stored totals", "Its log says why, under \"cannot use the stored totals\"."))
 	}
 	if s.Status == "outdated" {
 		return nil, append(findings, c.fail("its roster or revocations are out of date, so it answers no question", "See its log, and 'treetop accept-roster --help'."))
@@ -158,6 +166,15 @@ func (s *state) findings(dialled int) (findings []Finding) {
 	if s.Behind {
 		findings = append(findings, data.fail("it has lost batches that it once had", "Start its shippers, which send them again. If the logs are gone, use 'treetop accept-loss'."))
 	}
+	if s.Gaps {
+		findings = append(findings, data.fail("its logs have gaps, so some answers are incomplete", "'treetop branches' says why. Mend the cause, and then run 'treetop accept-loss --gaps'."))
+	}
+	if s.Damaged {
+		findings = append(findings, data.fail("it has met damage in its data folder", "See its log, and check the disk."))
+	}
+	if s.NearKeyLimit {
+		findings = append(findings, check("keys").warn("it is at or near its limit of keys, beyond which new ones are counted as (other) or refused", "Raise --key-limit, or set --retention on every node."))
+	}
 	if s.Coordinators == nil {
 		return append(findings, connected.warn("a branch with tokens tells its state only for one", "Run the doctor as root, or use 'treetop branches' at headquarters."))
 	}
@@ -168,6 +185,8 @@ func (s *state) findings(dialled int) (findings []Finding) {
 	switch {
 	case s.Disagreement != "":
 		findings = append(findings, connected.fail("a coordinator does not count it: "+s.Disagreement, "Mend the setting on whichever is wrong, and restart that node."))
+	case s.Duplicate:
+		findings = append(findings, connected.fail("a coordinator does not count it: two processes are using its identity", "Stop one of them. 'treetop branches' has their addresses."))
 	case *s.Coordinators == 0:
 		findings = append(findings, connected.fail(found, whyNot))
 	case *s.Coordinators < expected:

@@ -239,14 +239,14 @@ func (s *session) greet(ctx context.Context) error {
 // poll asks how far the branch has got, tells it any debt, and reports whether its seq moved.
 func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool, err error) {
 	s.branch.mu.Lock()
-	debt, receipts := s.debt, s.dueReceipts()
+	debt, receipts, duplicate := s.debt, s.dueReceipts(), s.branch.judge().duplicate
 	s.polled = time.Now()
 	select {
 	case <-s.wake: // whoever asked for a poll has one now
 	default:
 	}
 	s.branch.mu.Unlock()
-	request := &wire.Request{Receipts: receipts}
+	request := &wire.Request{Receipts: receipts, Duplicate: duplicate}
 	if debt != nil {
 		request.Body, priority = &wire.Request_Owe{Owe: debt}, link.Urgent
 	}

@@ -194,7 +194,9 @@ type Request struct {
 	// The fleet's settings, as the JSON of GET /v1/settings. They come with the hello and with each stamp.
 	Settings []byte `protobuf:"bytes,125,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Whole ones for the branch to keep, if its stamp is still known_stamp. Or else, as with the hello, the ids of the coordinator's.
-	Receipts      *Receipts `protobuf:"bytes,126,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts *Receipts `protobuf:"bytes,126,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// In a poll: another process answers under the branch's name.
+	Duplicate     bool `protobuf:"varint,127,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *Request) GetReceipts() *Receipts {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *Request) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
 }
 
 type isRequest_Body interface {
@@ -1808,7 +1817,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xf7\x05\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\x95\x06\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1836,7 +1845,8 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"known_owed\x18\x10 \x01(\x04R\tknownOwed\x12\x1a\n" +
 	"\bsettings\x18} \x01(\fR\bsettings\x122\n" +
-	"\breceipts\x18~ \x01(\v2\x16.treetop.wire.ReceiptsR\breceiptsB\x06\n" +
+	"\breceipts\x18~ \x01(\v2\x16.treetop.wire.ReceiptsR\breceipts\x12\x1c\n" +
+	"\tduplicate\x18\x7f \x01(\bR\tduplicateB\x06\n" +
 	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa6\x01\n" +
 	"\bReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x127\n" +

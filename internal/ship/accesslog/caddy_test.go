@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 const caddyRequest = `"request": {"remote_ip": "192.0.2.1", "method": "GET", "host": "h", "uri": "/a"}`
@@ -57,5 +59,15 @@ func TestCaddysStatusZero(t *testing.T) {
 		if text := fmt.Sprint(got.requests(), got.causes); !strings.HasPrefix(text, want) {
 			t.Errorf("%s gives %s, want %s", fields, text, want)
 		}
+	}
+}
+
+func TestCaddysSlowEmptyReplyIsCountedOrMarked(t *testing.T) {
+	if knownbug.Open(t, 4507, "is neither counted nor marked") {
+		return
+	}
+	got := countAll(t, Rules{Counters: []string{"requests"}}, `{`+caddyRequest+`,"size":0,"status":0,"duration":0.2}`)
+	if len(got.requests())+len(got.causes) == 0 {
+		t.Error("an empty 200 that took 0.2 s is neither counted nor marked")
 	}
 }

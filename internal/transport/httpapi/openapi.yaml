@@ -909,6 +909,11 @@ paths:
                   feeds: {$ref: "#/components/schemas/Feeds"}
                   coordinators: {type: integer, description: How many connections to coordinators the branch has.}
                   disagreement: {type: string, description: The setting for which one of those does not count it.}
+                  duplicate: {type: boolean, description: Another process uses the branch's identity.}
+                  gaps: {type: boolean, description: Its logs have a gap that is not accepted.}
+                  near_key_limit: {type: boolean}
+                  damaged: {type: boolean}
+                  totals_trouble: {type: boolean, description: A coordinator's stored totals have failed in the last hour.}
                   dialled: {type: array, items: {type: string}, description: "The coordinators that the branch dials, by its flags and the fleet's settings."}
                   identity_trouble: {type: boolean, description: "The node cannot use or save its identity file, and goes on with the last good certificate."}
                   backup:
