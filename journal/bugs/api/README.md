@@ -71,3 +71,4 @@
 | [4310](4310-one-short-batch-silenced-alerts.md) | One short batch silenced a shop's alerts |
 | [4311](4311-a-late-start-passed-for-a-whole-month.md) | A late start passed for a whole month, and a history dropped months |
 | [4602](4602-a-removed-shop-lost-its-labels.md) | A removed shop lost its labels in its last month |
+| [4505](4505-the-doctor-passed-uncounted-shops.md) | The doctor passed shops that were not counted |

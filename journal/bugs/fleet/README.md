@@ -176,3 +176,7 @@
 | [4202](4202-a-day-read-during-an-import-stayed-incomplete.md) | A day that was fetched during an import stayed incomplete |
 | [4277](4277-a-torn-line-spoilt-a-lost-disks-months.md) | A torn line on a new machine spoilt every stored month |
 | [4601](4601-kept-logs-spoil-a-stored-month-open.md) | Logs that are read again after a dead disk make a stored month incomplete (open) |
+| [4500](4500-a-restore-forgot-an-accepted-loss.md) | A restore forgot an accepted loss |
+| [4501](4501-a-removal-after-a-restore-went-unnamed.md) | A removal after a restore went unnamed |
+| [4503](4503-an-accepted-loss-and-a-whole-machine-open.md) | An accepted loss is forgotten when a coordinator's whole machine goes back (open) |
+| [4504](4504-a-removal-that-a-backup-hides-open.md) | A removed shop goes unnamed if the backup is older than its first count (open) |

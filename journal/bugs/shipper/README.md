@@ -339,3 +339,6 @@
 | [4554](4554-odd-lines-blocked-a-collector.md) | Odd lines blocked a collector until a person gave a flag |
 | [4555](4555-first-odd-lines-block-a-collector-open.md) | Odd lines can still block a collector before its log has settled (open) |
 | [4556](4556-collector-repeats-an-import-open.md) | A collector that sends an imported file leaves a gap (open) |
+| [4507](4507-caddys-slow-empty-reply-open.md) | Caddy's slow, empty reply is not counted (open) |
+| [4508](4508-a-refusal-that-cannot-be-told-open.md) | A refusal that the branch cannot be told of leaves no mark (open) |
+| [4509](4509-a-files-last-lines-open.md) | A collector drops a file's last lines unnoticed (open) |
