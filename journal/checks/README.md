@@ -134,3 +134,4 @@
 | [4203](4203-the-check-follows-shops.md) | The check follows shops and their administrators |  |
 | [4280](4280-the-rush-after-the-first-fixes.md) | The rush after the first fixes of 0.4.0 |  |
 | [4281](4281-failures-under-load.md) | Failures of the full test run on a loaded machine |  |
+| [4282](4282-what-broke-in-0.1.0.md) | What broke in 0.1.0 |  |

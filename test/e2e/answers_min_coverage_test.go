@@ -17,6 +17,7 @@ func TestIncompleteAnswersCarryTheFleetsMinCoverageAndWhatEachMissingBranchCover
 	c, went := r.coordinator(0), r.branch("went")
 	r.branch("here").send("p", 1, "/a", 1)
 	went.send("p", 1, "/a", 10)
+	c.awaitReady()
 	c.wantReply("PUT", "/v1/settings", `{"min_coverage": "99"}`, 400, "with its sign")
 	must(c.api.SetSettings(t.Context(), client.Settings{MinCoverage: "30%"}))(t)
 	c.await("here", client.StateUp)
