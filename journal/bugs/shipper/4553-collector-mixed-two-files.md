@@ -11,3 +11,5 @@
 **Test.** The real Collector 0.165.0, which CI does not build: two files of 10,000 lines, and a run of rotations, kills and stops with 4,219. All were exact.
 
 **Cost.** The Collector opens each file anew at each poll.
+
+**An upgrade step.** A Collector that changes from the earlier example has forgotten `access.log.1`, and sends it again. With two days of 250,000 lines that was beyond the remembered sums, and a gap. The examples now say to compress that file first.
