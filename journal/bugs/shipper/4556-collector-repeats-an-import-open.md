@@ -6,7 +6,7 @@
 
 **Cause.** Only a follower can compare a file with those that were imported. A receiver leaves out whole batches by their times.
 
-**Why the example stays.** Without the rotated file, each rotation could lose lines with no mark. The example says to compress an imported file first.
+**Why the example stays.** Without the rotated file, each rotation could lose lines with no mark. The example says to compress an imported file first. Every line then counts, and only the seconds between the two files are a gap, as in earlier releases.
 
 **Left to try.** Know an imported file by the record at offset 0, and pass over its run up to the imported offset.
 
