@@ -152,6 +152,12 @@ func TestJudge(t *testing.T) {
 		s.Exchanges, s.Trials = []*Exchange{x, later}, nil
 		s.Lives[3].Posts = []Post{{Number: 2, Skips: skips, Status: http.StatusConflict, Expected: 1, Sent: at(t), Received: at(t + 0.1)}}
 	}
+	// endedLoss is lateLoss with a loss that ends at once. b1 is then counted in a window that starts at another time.
+	endedLoss := func(s story, t, start float64) {
+		lateLoss(s, t, false)
+		since(s.Exchanges[0], at(start))
+		s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(t + 0.1), Ended: at(t + 0.2)})
+	}
 	cutUntil := func(s story, end float64) {
 		s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: cutBoth, Began: at(16), Struck: at(16), Lifted: at(end), Ended: at(end)})
 	}
@@ -347,9 +353,9 @@ func TestJudge(t *testing.T) {
 		{"a branch is unbounded once a producer has shown it a loss", "", func(s story) { lateLoss(s, 35, false) }},
 		{"it is unbounded before that", WindowBounded, func(s story) { lateLoss(s, 37, false) }},
 		{"it is unbounded though it was counted after that", WindowBounded, func(s story) { lateLoss(s, 31.5, false) }},
-		{"it is unbounded in the very window that holds the loss, and in which it was counted", WindowBounded, func(s story) { lateLoss(s, 32.5, false) }},
-		{"it is unbounded in a part of that window", "", func(s story) { lateLoss(s, 32.5, false); since(s.Exchanges[0], at(30)) }},
-		{"it is unbounded in a part of a window after the loss", WindowBounded, func(s story) { lateLoss(s, 29, false); since(s.Exchanges[0], at(30)) }},
+		{"it is unbounded in the very window that holds the loss, and in which it was counted", WindowBounded, func(s story) { endedLoss(s, 32.5, 32) }},
+		{"it is unbounded in a part of that window", "", func(s story) { endedLoss(s, 32.5, 30) }},
+		{"it is unbounded in a part of a window after the loss", WindowBounded, func(s story) { endedLoss(s, 29, 30) }},
 		{"it is unbounded after a producer's mistake", WindowBounded, func(s story) { lateLoss(s, 35, true) }},
 		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
 			unboundedSince(s, 10)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -57,7 +58,17 @@ func (in *Inbox) Mount(s *httpapi.Server) {
 		})
 	}
 	s.Handle("POST /v1/lines", httpapi.Ingest, handler(decodeLines))
-	s.Handle("POST /v1/logs", httpapi.Ingest, handler(decodeOTLP))
+	s.Handle("POST /v1/logs", httpapi.Ingest, handler(inTurn(decodeOTLP)))
+}
+
+// inTurn decodes one body at a time. One of OTLP can take twenty times its size meanwhile.
+func inTurn(decode decoder) decoder {
+	var turn sync.Mutex
+	return func(body []byte, mediaType string, seed uint64) ([]Record, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		return decode(body, mediaType, seed)
+	}
 }
 
 func (in *Inbox) serve(w http.ResponseWriter, r *http.Request, sender string, decode decoder) error {

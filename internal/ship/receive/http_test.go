@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -244,6 +245,33 @@ func TestWhatMakesTwoRecordsTheSame(t *testing.T) {
 			t.Errorf("%s has the sums %v and %v", fields, a, b)
 		}
 	}
+}
+
+func TestABodyWhoseLinesAreFarLongerIsRefused(t *testing.T) {
+	within := func(tag byte, inner []byte) []byte { return protowire.AppendBytes([]byte{tag}, inner) }
+	for char, want := range map[byte]error{'a': nil, 1: errTooLarge} {
+		record := within(0x12, within(0x2a, within(0x0a, bytes.Repeat([]byte{char}, 1<<20))))
+		if _, err := decodeOTLP(within(0x0a, within(0x12, bytes.Repeat(record, 12))), protobufType, 0); err != want {
+			t.Errorf("texts of the byte %d give %v", char, err)
+		}
+	}
+}
+
+func TestBodiesAreDecodedInTurn(t *testing.T) {
+	var open atomic.Int32
+	decode := inTurn(func([]byte, string, uint64) ([]Record, error) {
+		defer open.Add(-1)
+		if open.Add(1) > 1 {
+			t.Error("two bodies are being decoded")
+		}
+		time.Sleep(time.Millisecond)
+		return nil, nil
+	})
+	var all sync.WaitGroup
+	for range mostAtOnce {
+		all.Go(func() { _, _ = decode(nil, "", 0) })
+	}
+	all.Wait()
 }
 
 func TestASmallBodyTakesLittleMemory(t *testing.T) {

@@ -44,11 +44,15 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 	}
 	var scratch []byte
 	var sums summer
+	written := 0
 	for _, resource := range data.ResourceLogs {
 		ofResource := xxh3.HashSeed(appendObject(nil, resource.GetResource().GetAttributes()), seed)
 		for _, scope := range resource.ScopeLogs {
 			for _, record := range scope.LogRecords {
 				scratch = appendRecord(scratch[:0], record)
+				if written += len(scratch); len(records) == MostRecords || written > mostLineBytes {
+					return nil, errTooLarge
+				}
 				r := sums.identifyOTLP(record, ofResource)
 				r.Line = bytes.Clone(scratch)
 				records = append(records, r)
@@ -99,6 +103,9 @@ const deepest = 64
 
 // mostParts bounds the messages of a body. Each can take two bytes there, and hundreds once it is decoded.
 const mostParts = 8 * MostRecords
+
+// mostLineBytes bounds the lines that are made of a body. Escapes and numbers can be far longer there.
+const mostLineBytes = 4 * MostBytes
 
 // The numbers of two fields of an AnyValue.
 const stringValue, bytesValue protowire.Number = 1, 7

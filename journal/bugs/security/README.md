@@ -60,3 +60,4 @@
 | [4352](4352-waiting-lines-kept-clients.md) | Waiting lines kept visitors' addresses in the outbox |
 | [4100](4100-clients-outlived-their-retention.md) | Clients' addresses outlived their retention |
 | [4600](4600-clients-stayed-in-an-outbox.md) | Clients stayed in an outbox past their retention |
+| [4283](4283-small-bodies-took-gigabytes.md) | Small bodies of OTLP took gigabytes |
