@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 )
 
@@ -79,7 +80,17 @@ func TestALineThatSlowedBeforeItDiedIsDialledAsSoonAsAnyOther(t *testing.T) {
 }
 
 // The reply was planned with the whole share, and small questions on the new connection need little of it.
-func TestAReplacedConnectionKeepsMostOfTheShareForItsReply(t *testing.T) {
+func TestAReplacedConnectionKeepsMostOfTheShareForItsReply(t *testing.T) { renewDuringReply(t, 1.5) }
+
+func TestARenewalDoesNotDelayALongReply(t *testing.T) {
+	if knownbug.Open(t, 4461, "without a renewal") {
+		return
+	}
+	renewDuringReply(t, 1.1)
+}
+
+// renewDuringReply has a branch return to UDP during a long reply, which may then take so many times as long.
+func renewDuringReply(t *testing.T, most float64) {
 	behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
 		f.limit(0, 0)
 		f.start()
@@ -95,7 +106,7 @@ func TestAReplacedConnectionKeepsMostOfTheShareForItsReply(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if took := <-done; took > alone*3/2 {
+		if took := <-done; took.Seconds() > most*alone.Seconds() {
 			t.Errorf("the reply took %v, and %v without a renewal", took, alone)
 		}
 	})

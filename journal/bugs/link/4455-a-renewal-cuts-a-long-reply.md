@@ -11,4 +11,4 @@ That alone was not enough: small questions on the new connection took half of th
 
 **Test.** `link.TestAReplacedConnectionLastsForAsLongAsItsCallsMove` and `TestAReplacedConnectionKeepsMostOfTheShareForItsReply`.
 
-**Cost, and what is left.** One store for each piece. Until the old reply has come, new questions have a quarter of the share, and it can still take a third longer than was planned.
+**Cost, and what is left.** One store for each piece. Until the old reply has come, new questions have a quarter of the share, and it can still take a third longer than was planned. The real question is no longer cut, but still ends `over_budget`: see [bug 4461](4461-a-renewal-delays-a-long-proof-open.md).
