@@ -50,7 +50,8 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 		for _, scope := range resource.ScopeLogs {
 			for _, record := range scope.LogRecords {
 				scratch = appendRecord(scratch[:0], record)
-				if written += len(scratch); len(records) == MostRecords || written > mostLineBytes {
+				written += len(scratch)
+				if len(records) == MostRecords || written > mostLineBytes {
 					return nil, errTooLarge
 				}
 				r := sums.identifyOTLP(record, ofResource)
