@@ -28,8 +28,7 @@ typedef struct {
     ngx_http_request_t *r;
     treetop_fetch_t *fetches;
     treetop_try_t *tries;
-    ngx_http_postponed_request_t
-        *background; /* its updates and mirrors, which nginx does not list */
+    ngx_http_postponed_request_t *subrequests; /* all but its slices */
     reply_t reply;
     reply_t part;   /* that of its latest subrequest */
     off_t cached;   /* the size of the cached bodies that the whole reply is made of */
@@ -270,7 +269,7 @@ note_tries(request_t *t, ngx_http_request_t *r, ngx_flag_t has_body)
     const treetop_fetch_t *newest = t->fetches;
     treetop_try_t *try;
 
-    if (treetop_tries_note(r, &t->tries) != NGX_OK
+    if (treetop_tries_note(r, &t->tries, t->ended) != NGX_OK
         || (has_body && treetop_fetch_watch(r, &t->fetches) != NGX_OK)) {
         treetop_spool_lose(NGX_ENOMEM);
         return;
@@ -329,7 +328,7 @@ has_dropped_reply(const ngx_http_upstream_t *u)
 }
 
 static void
-add_background(request_t *t, ngx_http_request_t *r)
+add_subrequest(request_t *t, ngx_http_request_t *r)
 {
     ngx_http_postponed_request_t *p = ngx_palloc(r->pool, sizeof(ngx_http_postponed_request_t));
 
@@ -337,8 +336,8 @@ add_background(request_t *t, ngx_http_request_t *r)
         treetop_spool_lose(NGX_ENOMEM);
         return;
     }
-    *p = (ngx_http_postponed_request_t){.request = r, .next = t->background};
-    t->background = p;
+    *p = (ngx_http_postponed_request_t){.request = r, .next = t->subrequests};
+    t->subrequests = p;
 }
 
 /* An update skips the preaccess phase. It is waiting to run when its stale reply begins. */
@@ -347,7 +346,7 @@ add_update_of(request_t *t, const ngx_http_request_t *r)
 {
     for (const ngx_http_posted_request_t *p = r->main->posted_requests; p; p = p->next) {
         if (p->request->background && p->request->parent == r) {
-            add_background(t, p->request);
+            add_subrequest(t, p->request);
         }
     }
 }
@@ -361,8 +360,8 @@ treetop_request_begin(ngx_http_request_t *r)
 {
     request_t *t = find_or_add(r);
 
-    if (t && r->background) {
-        add_background(t, r);
+    if (t && r != r->main) {
+        add_subrequest(t, r);
     }
     if (t && r->upstream) {
         note_tries(t, r, has_dropped_reply(r->upstream));
@@ -430,7 +429,7 @@ note_waiting(request_t *t, const ngx_http_postponed_request_t *p)
         if (r == NULL) {
             continue;
         }
-        if (!r->header_sent && has_asked_upstream(r) && treetop_try_latest(t->tries, r) == NULL) {
+        if (!r->header_sent) {
             note_tries(t, r, 0);
         }
         note_waiting(t, r->postponed);
@@ -440,10 +439,16 @@ note_waiting(request_t *t, const ngx_http_postponed_request_t *p)
 static void
 end_request(request_t *t, ngx_uint_t status)
 {
+    /* nginx takes a subrequest off its list when its turn to send comes. */
+    const ngx_http_postponed_request_t sending = {.request = t->r->connection->data};
+
     t->ended = 1;
     note_tries(t, t->r, 0);
     note_waiting(t, t->r->postponed);
-    note_waiting(t, t->background);
+    note_waiting(t, t->subrequests);
+    if (t->reply.r) {
+        note_waiting(t, &sending);
+    }
     write_lines(t, status);
 }
 

@@ -55,7 +55,8 @@ struct treetop_try_s {
     ngx_msec_t told_msec;
 };
 
-ngx_int_t treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list);
+ngx_int_t treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list,
+                             ngx_flag_t is_last_chance);
 const ngx_http_upstream_state_t *treetop_try_state(const treetop_try_t *try);
 off_t treetop_try_new_bytes(const treetop_try_t *try);
 ngx_msec_t treetop_try_new_msec(const treetop_try_t *try);

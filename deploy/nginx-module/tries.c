@@ -16,7 +16,8 @@ treetop_try_latest(treetop_try_t *list, const ngx_http_request_t *r)
     return list;
 }
 
-/* A subrequest is noted once, unless it is redirected or fails. So no slice needs a search. */
+/* Until its request ends, a subrequest is noted once, unless it is redirected or fails. So no
+ * slice needs a search. */
 static ngx_flag_t
 may_be_listed(const ngx_http_request_t *r)
 {
@@ -25,7 +26,7 @@ may_be_listed(const ngx_http_request_t *r)
 
 /* Adds those of r's tries to a list that it lacks. */
 ngx_int_t
-treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list)
+treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list, ngx_flag_t is_last_chance)
 {
     const ngx_http_upstream_state_t *states;
     const treetop_try_t *latest;
@@ -34,7 +35,7 @@ treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list)
         return NGX_OK;
     }
     states = r->upstream_states->elts;
-    latest = may_be_listed(r) ? treetop_try_latest(*list, r) : NULL;
+    latest = is_last_chance || may_be_listed(r) ? treetop_try_latest(*list, r) : NULL;
     for (ngx_uint_t i = latest ? latest->index + 1 : 0; i < r->upstream_states->nelts; i++) {
         treetop_try_t *try;
 

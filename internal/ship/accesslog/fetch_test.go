@@ -74,3 +74,66 @@ func TestAFetchThatIsLeftBeforeItsStatusLeavesTheOriginsPartlyCounted(t *testing
 		})
 	}
 }
+
+func TestAPartThatIsLeftBeforeItsStatusHasOneLineWhereverItIsInThePage(t *testing.T) {
+	t.Parallel()
+	include := func(path string) string { return `<!--# include virtual="` + path + `" -->` }
+	for name, c := range map[string]struct{ settings, page string }{
+		"first":                {"", include("/waits")},
+		"second":               {"", include("/fast") + "ready" + include("/waits")},
+		"in the second":        {"", include("/fast") + "text" + include("/nested")},
+		"redirected":           {"proxy_intercept_errors on; error_page 404 = /waits;", include("/gone")},
+		"slice after includes": {"slice 1000; proxy_set_header Range $slice_range;", include("/fast") + "ready" + strings.Repeat("x", 1000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			asked := make(chan struct{})
+			pages := map[string]string{"/a": c.page, "/fast": "fast", "/nested": include("/fast") + "ready" + include("/waits")}
+			web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == "/waits" || r.Header.Get("Range") == "bytes=1000-1999":
+					close(asked)
+					<-r.Context().Done()
+				case r.URL.Path == "/gone":
+					http.NotFound(w, r)
+				default:
+					http.ServeContent(w, r, "a.html", time.Time{}, strings.NewReader(pages[r.URL.Path]))
+				}
+			}))
+			t.Cleanup(web.Close)
+			address := web.Listener.Addr().String()
+			cache := cachetest.New(t, "nginx")
+			cache.Start(fmt.Sprintf(`server { listen ADDRESS; server_name shop.example; proxy_cache off; ssi on; postpone_output 0;
+				location / { proxy_pass http://ORIGIN; } location ~ ^/(a|gone)$ { %s proxy_pass http://%s; }
+				location ~ ^/(fast|nested|waits)$ { proxy_pass http://%[2]s; } }`, c.settings, address))
+			conn, err := net.Dial("tcp", cache.Address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(time.Minute))
+			fmt.Fprint(conn, cache.Request(http.MethodGet, address, "/a")+"\r\n\r\n")
+			select {
+			case <-asked:
+			case <-time.After(time.Minute):
+				t.Fatal("the origin was not asked")
+			}
+			// The part's turn has come once the text before it has been sent.
+			for got := ""; name != "first" && name != "redirected" && !strings.Contains(got, "ready"); {
+				piece := make([]byte, 4096)
+				n, err := conn.Read(piece)
+				if got += string(piece[:n]); err != nil {
+					t.Fatalf("after %q: %v", got, err)
+				}
+			}
+			conn.Close()
+			cachetest.Eventually(t, func() error {
+				log, _ := os.ReadFile(cache.Spool)
+				if n := strings.Count(string(log), "origin_status=000"); n != 1 {
+					return fmt.Errorf("%d fetches have no status in\n%s", n, log)
+				}
+				return nil
+			})
+		})
+	}
+}
