@@ -122,7 +122,8 @@ func TestAPartThatIsLeftBeforeItsStatusHasOneLineWhereverItIsInThePage(t *testin
 			for got := ""; name != "first" && name != "redirected" && !strings.Contains(got, "ready"); {
 				piece := make([]byte, 4096)
 				n, err := conn.Read(piece)
-				if got += string(piece[:n]); err != nil {
+				got += string(piece[:n])
+				if err != nil {
 					t.Fatalf("after %q: %v", got, err)
 				}
 			}
