@@ -342,3 +342,4 @@
 | [4507](4507-caddys-slow-empty-reply-open.md) | Caddy's slow, empty reply is not counted (open) |
 | [4508](4508-a-refusal-that-cannot-be-told-open.md) | A refusal that the branch cannot be told of leaves no mark (open) |
 | [4509](4509-a-files-last-lines-open.md) | A collector drops a file's last lines unnoticed (open) |
+| [4650](4650-an-abandoned-later-include-left-no-mark.md) | An abandoned later include left no mark |
