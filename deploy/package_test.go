@@ -49,6 +49,9 @@ func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
 // systemd starts no unit while a disk that is mounted on one of its state folders is missing.
 func TestTheBranchStartsWithoutTheDiskOfItsBackups(t *testing.T) {
 	unit := read(t, "systemd/treetop-branch.service")
+	if !strings.Contains(unit, "! findmnt -N 1 -M ") {
+		t.Error("it looks for the disk among the unit's own mounts, which always have the folder")
+	}
 	if regexp.MustCompile(`(?m)^(StateDirectory|RequiresMountsFor)=.*backups`).MatchString(unit) || !strings.Contains(unit, "\nReadWritePaths=-/var/lib/treetop/backups\n") {
 		t.Errorf("the unit is:\n%s", unit)
 	}

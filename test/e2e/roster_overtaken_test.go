@@ -127,12 +127,21 @@ func TestAQuestionDoesNotOutliveTheReportOfAnAbsentMachine(t *testing.T) {
 			r := newRig(t, 1, "b1", "far")
 			c, b1, cut := r.coordinator(0), r.branch("b1"), r.cuttableBranch("far")
 			b1.send("p", 1, "/void", 1)
-			c.awaitTop("", "exact /void=1")
-			b1.stop()
-			c.stop()
-			c = r.coordinator(0)
-			c.await("far", client.StateUp)
-			c.awaitReply("/v1/top", "/void")
+			// A coordinator that stops before its survey of b1 keeps only a bound, and not the key.
+			for try := 1; ; try++ {
+				c.awaitTop("", "exact /void=1")
+				b1.stop()
+				c.stop()
+				c = r.coordinator(0)
+				c.await("far", client.StateUp)
+				c.awaitReady()
+				if _, text := c.do("GET", "/v1/top", ""); strings.Contains(text, "/void") {
+					break
+				} else if try == 4 {
+					t.Fatal(text)
+				}
+				b1 = r.branch("b1")
+			}
 			c.overtake(cut, func() { bar(r, c) })
 		})
 	}

@@ -360,6 +360,29 @@ func TestABatchThatOnlyMarksASpaceIsPlacedAtTheTimeOfItsLines(t *testing.T) {
 	}
 }
 
+func TestOldLinesOfAClockThatWasAlwaysFastFillNoLaterHour(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.steady = true
+	m.Store(minutes(0))
+	m.wallError.Store(5 * hour)
+	m.reboot(0)
+	for n := int64(-120); n < 280; n += 20 {
+		m.ship(endedAt(minutes(n)), one("/a", 1))
+	}
+	m.wallError.Store(0)
+	m.meet(0)
+	if placed := m.s.LastPlaced(); placed > minutes(2) {
+		t.Errorf("a line is placed %d s in the future", placed-minutes(0))
+	}
+	m.wait(70)
+	m.ship(endedAt(minutes(70)), one("/a", 1000))
+	m.wait(130)
+	m.ship(endedAt(minutes(130)), one("/a", 1))
+	m.meet(0)
+	m.wantLines(minutes(60), minutes(120), 1000, 0)
+}
+
 func TestABacklogWithSlowTimesMarksAllOfItsOutage(t *testing.T) {
 	m := newShop(t)
 	m.wait(1)

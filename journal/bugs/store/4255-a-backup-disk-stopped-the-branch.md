@@ -11,3 +11,5 @@
 **Test.** `TestAHungFolderOfBackupsStopsNothingAndIsReported` and `TestTheBranchStartsWithoutTheDiskOfItsBackups`.
 
 **Cost.** `/readyz` learns of a file that someone has removed only at the next look, within 30 minutes.
+
+**A model testing the fix** found that backups landed on the data disk while their own was missing. `ReadWritePaths` makes the folder a mount for `ExecStartPre` too, so the unit now looks at the mounts of process 1. Only a run under systemd shows this, and the tests have none.

@@ -13,3 +13,5 @@
 **Test.** `TestOldLinesKeepTheirDaysThroughBootsAndPauses`.
 
 **Cost.** A flag in each place, in format 11. Places from before the upgrade are not fixed.
+
+**A model testing the fix** imported logs on a clock that had been five hours fast in its earlier boot too. The fixed places stayed in the future, and a later hour was exact with their lines. Now a correction that leaves a fixed place after its arrival unfixes them all (`TestOldLinesOfAClockThatWasAlwaysFastFillNoLaterHour`). A first try took any such place for evidence, and lost the days of a clock with no battery.

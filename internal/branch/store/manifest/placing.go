@@ -160,7 +160,7 @@ func (l *Manifest) places() iter.Seq[place] {
 
 // changeClockUnderPlaces is changeClock, but no place becomes narrower. When arrivals are corrected,
 // the log's clock may have shared their error or not, so a place must allow for both.
-// A fixed place stays where it is, unless the change shows that an agreement was wrong.
+// A fixed place stays where it is, unless the change shows that an agreement or the log's clock was wrong.
 func (l *Manifest) changeClockUnderPlaces(c *ClockChange, now int64) {
 	before := map[place]Moment{}
 	for p := range l.places() {
@@ -168,11 +168,16 @@ func (l *Manifest) changeClockUnderPlaces(c *ClockChange, now int64) {
 	}
 	l.LogGaps = slices.Clone(l.LogGaps) // their ends are among the moments
 	l.changeClock(c, now)
-	wasSetBack := l.Timeline.Agreed < l.Timeline.SetBackUntil
+	wasWrong := l.Timeline.Agreed < l.Timeline.SetBackUntil
+	for p, was := range before {
+		// A line cannot be from after its arrival, so the clock was fast before its boot too.
+		corrected := c.Boot == "" && p.latest && was.Provisional && p.arrival.Unix < was.Unix
+		wasWrong = wasWrong || corrected && *p.fixed && was.Unix-*p.late > p.arrival.Unix+window.Grace
+	}
 	for p, was := range before {
 		switch moved := p.arrival.Unix - was.Unix; {
 		case moved == 0:
-		case *p.fixed && was.Provisional && !wasSetBack:
+		case *p.fixed && was.Provisional && !wasWrong:
 			*p.late += moved // which is below 0 while a boot's clock is earlier than the place
 		case p.latest == (moved < 0):
 			*p.late, *p.fixed = max(*p.late+moved, 0), false
