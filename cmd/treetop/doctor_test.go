@@ -106,7 +106,7 @@ func TestTheDoctor(t *testing.T) {
 	expectDoctor(t, shipper, 0, "ok log", `ok format 99 of the last 100 lines are understood\n$`)
 	expectDoctor(t, shipper+" --pattern ^other(?P<url>.*) --counters requests", exitFailure, "PROBLEM format 100 of the last 100")
 	spawn(t, binary, shipper)
-	expectDoctor(t, "--output json "+branch, 0, `"the shipper access.log reported`)
+	expectDoctor(t, "--output json "+branch, exitFailure, `"the shipper access.log reported`, `"its logs have gaps`) // from the line that is cut
 
 	// One of nginx's sites has a log of its own, and so bypasses the spool.
 	here, _ := filepath.Abs(".")

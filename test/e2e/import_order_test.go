@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
@@ -64,6 +65,22 @@ func TestAnImportSaysThatALineCameAfterAnotherLogsNewerOnes(t *testing.T) {
 	}
 	c.want(between(daysAgo(8), daysAgo(7)), "incomplete b1:behind")
 	c.want("", "exact /a=1441 /b=1440")
+}
+
+func TestALineThatComesAfterAnotherLogsNewerOnesSpoilsNoDayOfThose(t *testing.T) {
+	if knownbug.Open(t, 4284, "b1:behind") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	files := map[string][]byte{"a.log": oldLog("/a", daysAgo(9), daysAgo(8)), "b.log": oldLog("/b", daysAgo(5), daysAgo(4))}
+	must(b.importLogs(files))(t)
+	c.want(between(daysAgo(5), daysAgo(4)), "exact /b=1440")
+	files["a.log"] = oldLog("/a", daysAgo(9), daysAgo(8).Add(time.Minute))
+	must(b.importLogs(files))(t)
+	c.want(between(daysAgo(5), daysAgo(4)), "exact /b=1440")
 }
 
 func TestOtherProducersWaitForAnUnfinishedImport(t *testing.T) {

@@ -343,3 +343,4 @@
 | [4508](4508-a-refusal-that-cannot-be-told-open.md) | A refusal that the branch cannot be told of leaves no mark (open) |
 | [4509](4509-a-files-last-lines-open.md) | A collector drops a file's last lines unnoticed (open) |
 | [4650](4650-an-abandoned-later-include-left-no-mark.md) | An abandoned later include left no mark |
+| [4284](4284-a-later-runs-line-spoils-a-window-open.md) | A later import's line spoils another log's window (open) |
