@@ -153,7 +153,9 @@ func (r *run) awaitStored(month, where string) {
 			return err
 		}
 		lacking := slices.IndexFunc(report.Days, func(day client.ReportRow) bool { return day.Missing > 0 })
-		slow := slices.ContainsFunc(list.Branches, func(b client.Branch) bool { return b.State != client.StateDown && b.MeasuredKbps > 0 && b.MeasuredKbps < linkKbps/10 })
+		slow := slices.ContainsFunc(list.Branches, func(b client.Branch) bool {
+			return b.State != client.StateDown && b.MeasuredKbps > 0 && b.MeasuredKbps < linkKbps/10
+		})
 		if lacking < 0 || slow && time.Since(began) > 10*time.Second {
 			return nil
 		}
