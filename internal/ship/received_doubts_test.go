@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,6 +138,44 @@ func TestASenderMayRepeatAnImportedFile(t *testing.T) {
 		time.Sleep(time.Second)
 		s.clock = time.Now()
 		s.must(s.deliver(imported + s.lines("/new", 3)))
+		s.expectExact()
+	})(t)
+}
+
+func TestDoubtedLinesAreAGapOnceTheirFeedIsRetired(t *testing.T) {
+	if knownbug.Open(t, 4700, "no gap covers the doubted lines") {
+		return
+	}
+	inBubble(func(t *testing.T) {
+		s := &orderedSender{world: receivingWorld(t)}
+		s.must(s.deliver(s.forwarded("-", 40)))
+		doubted := time.Now().Unix()
+		err := s.deliver(s.forwarded("one.example", 50))
+		s.expectDoubts(err)
+		s.must(s.config.Client.ReportWaitingFeed(t.Context(), s.config.Name, "0123abcd", err.Error()))
+		s.kill()
+		time.Sleep(time.Hour)
+		s.must(s.config.Client.RetireFeed(t.Context(), s.config.Name))
+		if !slices.ContainsFunc(s.gaps(), func(g window.Gap) bool { return g.Since <= doubted && doubted <= g.Until }) {
+			t.Fatalf("no gap covers the doubted lines: %v", s.gaps())
+		}
+	})(t)
+}
+
+func TestAVisitorsWholeURLsMakeNoGap(t *testing.T) {
+	if knownbug.Open(t, 4701, "a later line may clear them, but it has the gaps") {
+		return
+	}
+	inBubble(func(t *testing.T) {
+		s := &orderedSender{world: receivingWorld(t)}
+		s.must(s.deliver(s.forwarded("-", 40)))
+		s.expectDoubts(s.deliver(s.forwarded("proxy.example", 70)))
+		for range 2 {
+			lines := strings.NewReplacer("GET ", "GET http://", " cache=", ` "10.0.0.1" cache=`).Replace(s.lines("shop.example/a", 10))
+			_ = s.deliver(lines)
+		}
+		s.expectDoubts(s.read())
+		s.must(s.deliver(s.forwarded("-", 100)))
 		s.expectExact()
 	})(t)
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // A line of these tests is its Unix time, and padding.
@@ -120,5 +122,21 @@ func TestALaterFileMayPassTheStartOfARun(t *testing.T) {
 	send(4000, 7, 10)
 	if holes := holesAfter(requests); len(holes) != 1 {
 		t.Errorf("one request was dropped, but it has the holes %v", holes)
+	}
+}
+
+func TestAHoleBeforeTheFirstRecordToArriveIsFound(t *testing.T) {
+	if knownbug.Open(t, 4702, "the second request never came") {
+		return
+	}
+	request := func(n int64) (records []Record) {
+		line := []byte(fmt.Sprint(1000+n, " ", strings.Repeat("x", 94)))
+		for i := range int64(10) {
+			records = append(records, Record{Line: line, Extent: extentOf(1, 100*(10*n+i), line)})
+		}
+		return records
+	}
+	if holes := holesAfter([][]Record{request(2), request(0)}); len(holes) != 1 {
+		t.Fatalf("the second request never came, but it has the holes %v", holes)
 	}
 }
