@@ -111,7 +111,17 @@ func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtU
 // ReportWaitingFeed is ReportLogFeed for a feed that cannot go on until a person does what problem
 // says. Until it next catches up, the branch is listed by every question that its lines could change.
 func (c *Client) ReportWaitingFeed(ctx context.Context, name, sender, problem string) error {
-	_, err := c.reportFeed(ctx, url.Values{"log": {"true"}, "waits": {"true"}}, name, sender, false, problem)
+	return c.ReportDoubtingFeed(ctx, name, sender, problem, time.Time{})
+}
+
+// ReportDoubtingFeed is ReportWaitingFeed for a feed whose lines from a time on may have counted under wrong keys.
+// They become a gap if the feed is retired or replaced before it next catches up. A zero time means that there are none.
+func (c *Client) ReportDoubtingFeed(ctx context.Context, name, sender, problem string, since time.Time) error {
+	query := url.Values{"log": {"true"}, "waits": {"true"}}
+	if !since.IsZero() {
+		query.Set("doubted_since", since.UTC().Format(time.RFC3339))
+	}
+	_, err := c.reportFeed(ctx, query, name, sender, false, problem)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,10 +31,12 @@ import (
 const (
 	// feedsFile names the list in the store, and a copy, which is read only if the store has none.
 	// A line has a feed's name and, if it gave one, a tab and its sender. That of a log's feed
-	// then has ofLog, and that of one that waits for a flag ends in waitsMark.
-	feedsFile = "feeds"
-	ofLog     = "\t\tlog"
-	waitsMark = "\t\twaits"
+	// then has ofLog, and that of one that waits for a flag then has waitsMark.
+	// If it has doubted lines, it ends in doubtedMark and their Unix time.
+	feedsFile   = "feeds"
+	ofLog       = "\t\tlog"
+	waitsMark   = "\t\twaits"
+	doubtedMark = "\t\tdoubted="
 	// heardFile says when each was last heard, so that a restart of the branch gives a dead one no more time.
 	// It is not synced: a feed for which it is old or damaged counts as silent until its next report.
 	heardFile = "feeds-heard"
@@ -95,7 +98,8 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 	sound = true
 	for line := range strings.Lines(list) {
 		var id feedID
-		line, waits := strings.CutSuffix(strings.TrimSuffix(line, "\n"), waitsMark)
+		line, since, isDoubted := strings.Cut(strings.TrimSuffix(line, "\n"), doubtedMark)
+		line, waits := strings.CutSuffix(line, waitsMark)
 		line, log := strings.CutSuffix(line, ofLog)
 		id.name, id.sender, _ = strings.Cut(line, "\t")
 		if checkFeedName(id.name) != nil || len(f.byID) == client.MaxFeeds {
@@ -104,6 +108,10 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 		}
 		was, wasHeard := heard[id.String()]
 		one := feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed, waits: waits}
+		if isDoubted {
+			unix, _ := strconv.ParseInt(since, 10, 64) // a damaged time stands for the earliest
+			one.doubted = max(unix, 1)
+		}
 		if !wasHeard {
 			one.restored = max(f.store.LastLineOf(id.name)-window.Grace, 1)
 		}
@@ -217,6 +225,9 @@ func (f *feeds) save() error {
 		}
 		if one.waits {
 			names.WriteString(waitsMark)
+		}
+		if one.doubted != 0 {
+			names.WriteString(doubtedMark + strconv.FormatInt(one.doubted, 10))
 		}
 		names.WriteByte('\n')
 	}

@@ -62,6 +62,8 @@ type feed struct {
 	restored int64
 	// waits means that it has said that it needs a flag, and has not caught up since.
 	waits bool
+	// doubted is the Unix time from which its lines may have counted under wrong keys, or 0. It lasts as long as the wait.
+	doubted int64
 }
 
 // uptimeAt converts a time in the past. Any other, or none, gives one that is just long enough ago for a warning.
@@ -96,7 +98,8 @@ type feedReport struct {
 	waits         bool
 	problem       string
 	// ago is how long before then it had caught up. A report can wait out a pause of either program.
-	ago time.Duration
+	ago     time.Duration
+	doubted int64
 }
 
 func (f *feeds) report(id feedID, r feedReport) error {
@@ -141,10 +144,14 @@ func (f *feeds) note(id feedID, r feedReport) error {
 		was.restored = 0
 	}
 	waits := r.waits || was.waits && !r.caughtUp
-	if waits != was.waits {
+	doubted := earlier(was.doubted, r.doubted)
+	if !waits {
+		doubted = 0
+	}
+	if waits != was.waits || doubted != was.doubted {
 		f.changes++
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, was.restored, waits}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, was.restored, waits, doubted}
 	return nil
 }
 
@@ -199,7 +206,7 @@ func (f *feeds) remove(name string) error {
 func (f *feeds) retireWaiting(id feedID) error {
 	f.mu.Lock()
 	if one := f.byID[id]; one.waits {
-		one.waits, one.problem = false, ""
+		one.waits, one.problem, one.doubted = false, "", 0
 		f.byID[id] = one
 		if one.passed == 0 && one.restored == 0 {
 			delete(f.byID, id)
@@ -310,6 +317,10 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	if asOf := query.Time("as_of"); !asOf.IsZero() {
 		ago = max(n.feeds.now().Sub(asOf), 0) // both are by the wall clock, which may be wrong
 	}
+	var doubted int64
+	if since := query.Time("doubted_since"); !since.IsZero() {
+		doubted = max(since.Unix(), 1)
+	}
 	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
 		query.Failf("%v", err)
 	}
@@ -318,7 +329,12 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
 	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
-	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, waits, problem, ago}); err != nil {
+	if caughtUp && log {
+		if err := n.giveUpDoubts(r.Context(), n.feeds.doubtedBefore(feedID{name, sender})); err != nil {
+			return err
+		}
+	}
+	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, waits, problem, ago, doubted}); err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)
@@ -346,7 +362,10 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	if err == nil && sender != "" {
 		err = n.feeds.retireWaiting(feedID{name, sender})
 	} else if err == nil {
-		err = n.feeds.retire(name)
+		err = n.giveUpDoubts(r.Context(), n.feeds.doubtedOf(name))
+		if err == nil {
+			err = n.feeds.retire(name)
+		}
 	}
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ type feed struct {
 	waitsFor string
 	waitedAt time.Time
 	toldWait bool // the last report had it, and nothing has failed since
+	// doubtedSince is the Unix time of the oldest line that has counted with an open doubt, or 0.
+	doubtedSince int64
 }
 
 // A needsFlag is an error that lasts until a person gives the shipper a flag. Its text names that
@@ -33,6 +35,12 @@ type feed struct {
 // and the branch then makes every answer that those lines could change incomplete. That ends when
 // the shipper has caught up, or its feed is retired. A run with Once reports in the same way, and fails.
 type needsFlag struct{ error }
+
+// A doubted is the error in a needsFlag while lines from a Unix time on have counted with open doubts. The time may be 0, for none.
+type doubted struct {
+	error
+	since int64
+}
 
 func isWait(err error) bool { return errors.As(err, new(needsFlag)) }
 
@@ -47,6 +55,10 @@ func (f *feed) wait(why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.caughtUp, f.told, f.waitsFor, f.waitedAt = time.Time{}, false, firstLine(why), time.Now()
+	flag, _ := errors.AsType[needsFlag](why)
+	if lines, ok := errors.AsType[doubted](flag.error); ok && lines.since != f.doubtedSince {
+		f.doubtedSince, f.toldWait = lines.since, false
+	}
 	if !f.toldWait {
 		nudge(f.urgent)
 	}
@@ -59,7 +71,7 @@ func (f *feed) catchUp(at time.Time) {
 	if at.Before(f.waitedAt) {
 		return // that reading did not reach the lines that wait
 	}
-	f.caughtUp, f.problem, f.waitsFor = at, "", ""
+	f.caughtUp, f.problem, f.waitsFor, f.doubtedSince = at, "", "", 0
 	if !f.told {
 		nudge(f.urgent)
 	}
@@ -76,7 +88,7 @@ func (f *feed) hinder(problem string) {
 func (s *shipper) report(ctx context.Context) {
 	f := &s.feed
 	f.mu.Lock()
-	caughtUp, problem, waitsFor := f.caughtUp, f.problem, f.waitsFor
+	caughtUp, problem, waitsFor, doubtedSince := f.caughtUp, f.problem, f.waitsFor, timeOf(f.doubtedSince)
 	f.caughtUp, f.told, f.toldWait = time.Time{}, !caughtUp.IsZero(), waitsFor != ""
 	select {
 	case <-f.urgent:
@@ -87,7 +99,7 @@ func (s *shipper) report(ctx context.Context) {
 	defer cancel()
 	var err error
 	if sender := s.outbox.current().Sender; waitsFor != "" {
-		err = s.Client.ReportWaitingFeed(ctx, s.Name, sender, waitsFor)
+		err = s.Client.ReportDoubtingFeed(ctx, s.Name, sender, waitsFor, doubtedSince)
 	} else {
 		_, err = s.Client.ReportLogFeed(ctx, s.Name, sender, caughtUp, problem)
 	}

@@ -113,10 +113,10 @@ func (r *reader) receive() (c chunk, err error) {
 		c.stalled = errSendersBehind
 	}
 	if !more && r.at.Held.isEmpty() && time.Since(r.turnedAway) < sendersPause {
-		return c, needsFlag{r.whyTurnedAway} // the lines that have counted since may be another sender's
+		return c, needsFlag{doubted{r.whyTurnedAway, r.at.Held.DoubtedSince}} // the lines that have counted since may be another sender's
 	}
 	if !more && r.at.Held.Doubts != nil {
-		return c, needsFlag{cmp.Or(r.whyDoubted, errStillDoubted)}
+		return c, needsFlag{doubted{cmp.Or(r.whyDoubted, errStillDoubted), r.at.Held.DoubtedSince}}
 	}
 	return c, nil
 }

@@ -1,7 +1,8 @@
 package ship
 
 import (
-	"slices"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -142,30 +143,42 @@ func TestASenderMayRepeatAnImportedFile(t *testing.T) {
 	})(t)
 }
 
-func TestDoubtedLinesAreAGapOnceTheirFeedIsRetired(t *testing.T) {
-	if knownbug.Open(t, 4700, "no gap covers the doubted lines") {
-		return
-	}
+// A reportRecorder keeps the query of the last request that it has passed on.
+type reportRecorder struct {
+	http.RoundTripper
+	query url.Values
+}
+
+func (r *reportRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.query = request.URL.Query()
+	return r.RoundTripper.RoundTrip(request)
+}
+
+func TestTheBranchIsToldOfDoubtedLines(t *testing.T) {
 	inBubble(func(t *testing.T) {
 		s := &orderedSender{world: receivingWorld(t)}
+		reports := &reportRecorder{RoundTripper: s.modelBranch}
+		var err error
+		s.config.Client, err = client.New(client.Config{Servers: []string{"http://branch"}, Transport: reports})
+		s.must(err)
+		s.restartReceiver()
 		s.must(s.deliver(s.forwarded("-", 40)))
-		doubted := time.Now().Unix()
-		err := s.deliver(s.forwarded("one.example", 50))
-		s.expectDoubts(err)
-		s.must(s.config.Client.ReportWaitingFeed(t.Context(), s.config.Name, "0123abcd", err.Error()))
-		s.kill()
-		time.Sleep(time.Hour)
-		s.must(s.config.Client.RetireFeed(t.Context(), s.config.Name))
-		if !slices.ContainsFunc(s.gaps(), func(g window.Gap) bool { return g.Since <= doubted && doubted <= g.Until }) {
-			t.Fatalf("no gap covers the doubted lines: %v", s.gaps())
+		want := time.Now().UTC().Format(time.RFC3339)
+		s.expectDoubts(s.deliver(s.forwarded("one.example", 50)))
+		for range 2 {
+			s.ship.failed(s.read())
+			s.ship.report(t.Context())
+			if reports.query.Get("doubted_since") != want {
+				t.Fatalf("lines are doubted since %s, but it reports %v", want, reports.query)
+			}
+			time.Sleep(time.Hour)
+			s.restartReceiver()
+			s.expectDoubts(s.read())
 		}
 	})(t)
 }
 
 func TestAVisitorsWholeURLsMakeNoGap(t *testing.T) {
-	if knownbug.Open(t, 4701, "a later line may clear them, but it has the gaps") {
-		return
-	}
 	inBubble(func(t *testing.T) {
 		s := &orderedSender{world: receivingWorld(t)}
 		s.must(s.deliver(s.forwarded("-", 40)))

@@ -147,6 +147,9 @@ type unsettled struct {
 	votes, lastClear int
 	// settledAt is for SettledAt.
 	settledAt int
+	// If the usual shape has changed, newOutline is that of the lines which have it now.
+	hasNewShape bool
+	newOutline  uint32
 	// lacks has the fields that Rules.Fields names, and some of the lines do not have.
 	lacks namedSet
 }
@@ -207,6 +210,7 @@ func (p *Parser) voteFor() {
 	default:
 		p.Layout = uint64(uint32(p.Layout)) | uint64(line.shape)<<usualShape
 		p.setTrait(credits, 1)
+		u.hasNewShape, u.newOutline = true, line.outline
 	}
 }
 

@@ -67,6 +67,10 @@ func (p *Parser) SettleOrLeaveOpen() (*OpenDoubts, error) {
 			open.Shape, sample = b.usualShape, cmp.Or(sample, b.sample)
 		}
 	}
+	// A visitor can change the usual shape, as with whole URLs. Any line of the outline can still clear doubts about its headers.
+	if u.hasNewShape && !slices.ContainsFunc(open.Backlogs, func(b openBacklog) bool { return b.HasOwnDoubt || b.Outline != u.newOutline }) {
+		open.Shape = uint32(p.Layout >> usualShape)
+	}
 	p.Accept()
 	if sample == "" {
 		return open, nil
