@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -137,6 +139,56 @@ func TestASenderMayRepeatAnImportedFile(t *testing.T) {
 		time.Sleep(time.Second)
 		s.clock = time.Now()
 		s.must(s.deliver(imported + s.lines("/new", 3)))
+		s.expectExact()
+	})(t)
+}
+
+// A reportRecorder keeps the query of the last request that it has passed on.
+type reportRecorder struct {
+	http.RoundTripper
+	query url.Values
+}
+
+func (r *reportRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.query = request.URL.Query()
+	return r.RoundTripper.RoundTrip(request)
+}
+
+func TestTheBranchIsToldOfDoubtedLines(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		s := &orderedSender{world: receivingWorld(t)}
+		reports := &reportRecorder{RoundTripper: s.modelBranch}
+		var err error
+		s.config.Client, err = client.New(client.Config{Servers: []string{"http://branch"}, Transport: reports})
+		s.must(err)
+		s.restartReceiver()
+		s.must(s.deliver(s.forwarded("-", 40)))
+		want := time.Now().UTC().Format(time.RFC3339)
+		s.expectDoubts(s.deliver(s.forwarded("one.example", 50)))
+		for range 2 {
+			s.ship.failed(s.read())
+			s.ship.report(t.Context())
+			if reports.query.Get("doubted_since") != want {
+				t.Fatalf("lines are doubted since %s, but it reports %v", want, reports.query)
+			}
+			time.Sleep(time.Hour)
+			s.restartReceiver()
+			s.expectDoubts(s.read())
+		}
+	})(t)
+}
+
+func TestAVisitorsWholeURLsMakeNoGap(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		s := &orderedSender{world: receivingWorld(t)}
+		s.must(s.deliver(s.forwarded("-", 40)))
+		s.expectDoubts(s.deliver(s.forwarded("proxy.example", 70)))
+		for range 2 {
+			lines := strings.NewReplacer("GET ", "GET http://", " cache=", ` "10.0.0.1" cache=`).Replace(s.lines("shop.example/a", 10))
+			_ = s.deliver(lines)
+		}
+		s.expectDoubts(s.read())
+		s.must(s.deliver(s.forwarded("-", 100)))
 		s.expectExact()
 	})(t)
 }
