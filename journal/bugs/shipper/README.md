@@ -344,3 +344,6 @@
 | [4509](4509-a-files-last-lines-open.md) | A collector drops a file's last lines unnoticed (open) |
 | [4650](4650-an-abandoned-later-include-left-no-mark.md) | An abandoned later include left no mark |
 | [4284](4284-a-later-runs-line-spoils-a-window-open.md) | A later import's line spoils another log's window (open) |
+| [4700](4700-doubts-end-with-their-feed.md) | Doubted lines became exact when their feed was retired |
+| [4701](4701-a-visitor-makes-a-gap.md) | One visitor could make a gap in a received log |
+| [4702](4702-a-hole-before-the-first-record-open.md) | A hole just before a log's first record to arrive is not noticed (open) |
