@@ -163,7 +163,8 @@ func (r standingRules) whileTheyHold(ctx context.Context, now func() standingRul
 
 // askOnce returns a new state with only an answer. It reads the question as of now, since its window may slide.
 func (n *Node) askOnce(ctx context.Context, query string) (*standingState, error) {
-	began := time.Now()
+	// The answer is as old as its window, however often the question then starts again.
+	began, asked := time.Now(), n.config.Uptime().Elapsed
 	q, err := n.readStanding(query)
 	if err != nil {
 		return nil, err
@@ -172,7 +173,7 @@ func (n *Node) askOnce(ctx context.Context, query string) (*standingState, error
 	if err != nil {
 		return nil, err
 	}
-	return &standingState{answer: reply.Top, traffic: reply.Traffic, asked: reply.Asked, took: time.Since(began), answeredBy: reply.AnsweredBy}, nil
+	return &standingState{answer: reply.Top, traffic: reply.Traffic, asked: asked, took: time.Since(began), answeredBy: reply.AnsweredBy}, nil
 }
 
 // stateOf returns a question's state, without an answer that the present rules have withdrawn.

@@ -163,7 +163,6 @@ func (svc *Service) answerHere(ctx context.Context, q *Request) (*Reply, error) 
 	if q.Parts != nil {
 		defer svc.Engine.End(q.Parts)
 	}
-	asked := svc.Uptime().Elapsed
 	reply, err := how.answer(svc, ctx, q)
 	// The engine counts each ranking by itself, and nobody has asked for the keeper's totals.
 	switch counts := q.Kind != Top && q.Kind != periodTotals; {
@@ -177,7 +176,6 @@ func (svc *Service) answerHere(ctx context.Context, q *Request) (*Reply, error) 
 	if err != nil {
 		return nil, err
 	}
-	reply.Asked = asked
 	return reply, nil
 }
 

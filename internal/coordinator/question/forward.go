@@ -72,7 +72,7 @@ func (svc *Service) forward(ctx context.Context, q *Request, route mirror.Route)
 	if err := gob.NewEncoder(&message).Encode(forwarded{*q, svc.Now(), time.Since(q.arrived), q.admitted, q.rounds, svc.heardClosed(q)}); err != nil {
 		return nil, err
 	}
-	reply := &Reply{Asked: svc.Uptime().Elapsed}
+	reply := new(Reply)
 	got, err := route.Forward(ctx, ForwardPath, message.Bytes())
 	if err != nil {
 		return nil, errNoReply

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/engine"
@@ -24,8 +23,6 @@ type Reply struct {
 	Report  *client.Report
 	// AnsweredBy is the URL of the coordinator that gave it, if that is another.
 	AnsweredBy string
-	// Asked is this coordinator's uptime when the asking began that gave it.
-	Asked time.Duration
 
 	// relayed takes the place of the answer if that is only passed on, as another coordinator wrote it.
 	relayed []byte

@@ -180,3 +180,4 @@
 | [4501](4501-a-removal-after-a-restore-went-unnamed.md) | A removal after a restore went unnamed |
 | [4503](4503-an-accepted-loss-and-a-whole-machine-open.md) | An accepted loss is forgotten when a coordinator's whole machine goes back (open) |
 | [4504](4504-a-removal-that-a-backup-hides-open.md) | A removed shop goes unnamed if the backup is older than its first count (open) |
+| [4285](4285-a-standing-answer-was-younger-than-its-window.md) | A standing answer was younger than its window |
