@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -494,7 +495,10 @@ func (s *Store) sweep() error {
 			continue
 		}
 		if ours && !disk.IsTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
-			err = errors.Join(err, s.folder.FS.Remove(s.folder.Path(name)))
+			// A file that is to have no name may have lost it since the list was made.
+			if failure := s.folder.FS.Remove(s.folder.Path(name)); !errors.Is(failure, fs.ErrNotExist) {
+				err = errors.Join(err, failure)
+			}
 		}
 	}
 	return err

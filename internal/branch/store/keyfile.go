@@ -182,6 +182,9 @@ type keyFile struct {
 	unmergeable bool
 	// unmovable is set by a move that has met damage in it.
 	unmovable atomic.Bool
+	// words is set once upkeep has indexed it (wordfiles.go), and unindexable if that could not read it.
+	words       atomic.Pointer[wordFile]
+	unindexable atomic.Bool
 	// patch is set once a backup has failed.
 	patch     atomic.Pointer[backup.Patch]
 	stretches atomic.Pointer[stretches]

@@ -6,6 +6,7 @@ package store
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
@@ -250,9 +251,11 @@ func (ps *pass) readFile(file *keyFile, readers keyReaders) error {
 
 // steps returns a function that gives some readers a file's keys with the prefix: at each call, those of one block of slots.
 func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err error) {
-	blocks, ends := disk.BlockBuffer{BlockFile: file.BlockFile, Ahead: true}, keyCursor{file: file}
+	st := &stepper{
+		pass: ps, file: file, readers: readers, unread: make([]keySet, len(readers)), ends: keyCursor{file: file},
+		many: disk.BlockBuffer{BlockFile: file.BlockFile, Ahead: true}, few: disk.BlockBuffer{BlockFile: file.BlockFile},
+	}
 	var rank, end int // of the keys that are left; end is 0 before the first step
-	var buf []byte
 	return func() (more bool, err error) {
 		if end == 0 {
 			rank, end, err = file.ranksWithPrefix(ps.prefix)
@@ -260,30 +263,10 @@ func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err 
 		if err != nil || rank == end {
 			return false, err
 		}
-		ps.slots, err = file.slotsAround(rank, ps.slots, &buf)
-		if err != nil {
+		first := rank
+		rank = min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
+		if err := st.give(first, rank); err != nil {
 			return false, err
-		}
-		stepEnd := min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
-		// Sorted keys start as the first and the last of them both do. That may be all that is needed of them.
-		start, err := ends.sharedStart(rank, stepEnd-1)
-		if err != nil {
-			return false, err
-		}
-		if !slices.ContainsFunc(readers, func(reader keyReader) bool { return !reader.decidedBy(start) }) {
-			for _, reader := range readers {
-				reader.lookAtStart(ps.slots[rank%slotsPerBlock:][:stepEnd-rank], start)
-			}
-			rank = stepEnd
-		}
-		for rank < stepEnd {
-			first := rank - rank%keysPerBlock
-			if err := file.readKeys(&blocks, first/keysPerBlock, &ps.keys); err != nil {
-				return false, err
-			}
-			next := min(stepEnd, first+keysPerBlock)
-			readers.look(ps.slots[first%slotsPerBlock:], &ps.keys, 1<<(next-first)-1<<(rank-first))
-			rank = next
 		}
 		var refusal error
 		err = ps.write(func() {
@@ -292,4 +275,86 @@ func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err 
 		})
 		return rank < end, cmp.Or(err, refusal)
 	}
+}
+
+// A stepper takes the steps of a pass through one file.
+type stepper struct {
+	*pass
+	file    *keyFile
+	readers keyReaders
+	// unread has for each reader the keys of the step that it must see.
+	unread []keySet
+	// many fetches the blocks of keys if most are needed, and few if not.
+	many, few disk.BlockBuffer
+	ends      keyCursor
+	buf       []byte
+}
+
+// give gives the readers what they need of the keys from one rank to before another, which are in one block of slots.
+func (st *stepper) give(rank, end int) error {
+	base := rank - rank%slotsPerBlock
+	blocks, err := st.consult(rank, end)
+	if err != nil || blocks == 0 {
+		return err
+	}
+	source := &st.few
+	if 2*bits.OnesCount64(blocks) > (end-rank)/keysPerBlock {
+		source = &st.many
+		// Sorted keys start as the first and the last of them both do. That may be all that is needed of them.
+		start, err := st.ends.sharedStart(rank, end-1)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(st.readers, func(reader keyReader) bool { return !reader.decidedBy(start) }) {
+			for _, reader := range st.readers {
+				reader.lookAtStart(st.slots[rank-base:end-base], start)
+			}
+			return nil
+		}
+	}
+	for ; blocks != 0; blocks &= blocks - 1 {
+		i := bits.TrailingZeros64(blocks)
+		if err := st.file.readKeys(source, base/keysPerBlock+i, &st.keys); err != nil {
+			return err
+		}
+		for n, reader := range st.readers {
+			if which := st.unread[n][i]; which != 0 {
+				reader.look(st.slots[i*keysPerBlock:], &st.keys, which)
+			}
+		}
+	}
+	return nil
+}
+
+// consult gives the sieves what the file's index knows, and returns a bit for each block of keys that must still be read.
+// It reads the step's slots, unless no reader needs any.
+func (st *stepper) consult(rank, end int) (blocks uint64, err error) {
+	var all keySet
+	for at := rank; at < end; {
+		first := at - at%keysPerBlock
+		next := min(end, first+keysPerBlock)
+		all[first%slotsPerBlock/keysPerBlock], at = 1<<(next-first)-1<<(at-first), next
+	}
+	st.slots = st.slots[:0]
+	for n, reader := range st.readers {
+		var exceptions keySet
+		st.unread[n] = all
+		f, sifts := reader.(*sifting)
+		if sifts {
+			exceptions = f.consult(st.file, rank, &st.unread[n])
+		}
+		if len(st.slots) == 0 && (exceptions != keySet{} || st.unread[n] != keySet{}) {
+			st.slots, err = st.file.slotsAround(rank, st.slots, &st.buf)
+			if err != nil {
+				return 0, err
+			}
+		}
+		for i, which := range &st.unread[n] {
+			blocks |= min(which, 1) << i
+			if exceptions[i] != 0 {
+				f.except(st.slots[i*keysPerBlock:], exceptions[i])
+			}
+		}
+	}
+	return blocks, nil
 }

@@ -1,8 +1,8 @@
 package store
 
 // Selections with contains, exclude or suffix. Unlike prefixes, these are no range of the sorted keys and do not
-// nest. So the first read goes through every key that has the prefix, and notes a bit for each slot.
-// New keys are added as they are bound. All counters, windows and depths share the result.
+// nest. So the first read notes a bit for each slot. It asks the key files' indexes of words (wordfiles.go), and reads
+// the keys that those leave in doubt. New keys are added as they are bound. All counters, windows and depths share the result.
 
 import (
 	"math"
@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/words"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -124,6 +125,33 @@ type sifting struct {
 	*sieve
 	sifter     *item.Sifter // made when it is first needed
 	exceptions []uint32
+	words      wordSearch
+}
+
+// consult asks a file's index about some keys of the block of slots that has a rank. It leaves in unread those
+// that must still be read, and returns the exceptions among the others. The caller holds filesMu.
+func (f *sifting) consult(file *keyFile, rank int, unread *keySet) (exceptions keySet) {
+	if f.words.search == nil {
+		f.words.search = words.NewSearch(f.filter)
+	}
+	sure, maybe := f.words.around(file, rank)
+	for i := 0; sure != nil && i < len(unread); i++ {
+		unsure := maybe[i] &^ sure[i]
+		exceptions[i] = (sure[i] ^ f.usual()) & unread[i] &^ unsure
+		unread[i] &= unsure
+	}
+	return exceptions
+}
+
+// except notes as exceptions those of some slots that have a bit in a word.
+func (f *sifting) except(slots []uint32, word uint64) {
+	if word == math.MaxUint64 {
+		f.exceptions = append(f.exceptions, slots[:64]...)
+		return
+	}
+	for ; word != 0; word &= word - 1 {
+		f.exceptions = append(f.exceptions, slots[bits.TrailingZeros64(word)])
+	}
 }
 
 func (f *sifting) begin(r *rows.Rows) { f.cover(r.Slots()) }
@@ -132,9 +160,7 @@ func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 	if f.sifter == nil {
 		f.sifter = f.matcher.Sifter()
 	}
-	for word := (f.sifter.KeepsEach(keys) ^ f.usual()) & which; word != 0; word &= word - 1 {
-		f.exceptions = append(f.exceptions, slots[bits.TrailingZeros64(word)])
-	}
+	f.except(slots, (f.sifter.KeepsEach(keys)^f.usual())&which)
 }
 
 func (f *sifting) decidedBy(start []byte) bool { return f.matcher.Excludes(start) }

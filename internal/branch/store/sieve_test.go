@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,11 @@ func someText(rng *rand.Rand, most int, more ...string) string {
 // A few selections are asked about again and again, at new snapshots and old ones,
 // while keys move from memory to files, are forgotten, and pass their slots on.
 func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, 0) }
+
+// Keys with digits have words that get stand-ins in the index.
+func TestFiltersOfKeysWithNumbersAgainstModel(t *testing.T) {
+	selectionsAgainstModel(t, 80, 0, 0, "1", "a0b1")
+}
 
 func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, item.ByPath, "?") }
 
@@ -54,7 +60,7 @@ func selectionsAgainstModel(t *testing.T, steps, memoryKeys, byPath int, letters
 				return texts
 			}
 			var selections [4]item.Selection
-			old := s.Pin()
+			old, indexed := s.Pin(), 0
 			for step := range steps {
 				var lines []line
 				for range 25 {
@@ -65,6 +71,13 @@ func selectionsAgainstModel(t *testing.T, steps, memoryKeys, byPath int, letters
 				m.add(c.Load(), lines)
 				if memoryKeys > 0 && step%8 == 7 {
 					settle(s)
+				}
+				// Some files have indexes, and others get theirs during the reads.
+				var indexing sync.WaitGroup
+				indexing.Go(s.indexWords)
+				if rng.IntN(2) == 0 {
+					indexing.Wait()
+					indexed += s.indexedFiles()
 				}
 				if step%8 == 0 {
 					selections[step/8%4] = item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/"), Filter: must(item.NewFilter(texts(), texts(), texts())), Depth: rng.IntN(4)}
@@ -82,6 +95,10 @@ func selectionsAgainstModel(t *testing.T, steps, memoryKeys, byPath int, letters
 				}
 				old.Close()
 				old = p
+				indexing.Wait()
+			}
+			if indexed == 0 {
+				t.Error("no key file ever had an index")
 			}
 			if spilled := must(old.Select(item.Selection{Depth: byPath})).Spilled(); seed == 0 && spilled != (memoryKeys > 0) {
 				t.Errorf("it has a tail: %v", spilled)

@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"internal/coordinator/fleetstate", "internal/transport/httpapi/signin", "internal/branch/store/tail", "internal/transport/link/udp"},
 	{"internal/branch/store/backup", "internal/branch/store/manifest", "internal/branch/store/spaces"},
 	{"internal/branch/store/disk", "internal/core/report/sorted"},
-	{"internal/branch/store/rows", "internal/branch/fetching"},
+	{"internal/branch/store/rows", "internal/branch/store/words", "internal/branch/fetching"},
 	{"client", "internal/transport/link/protocol", "internal/transport/link/stream", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
 	{"internal/core/branchmark", "internal/branch/repair", "internal/core/coding", "internal/branch/store/sparse"},
 	{"internal/core/lineage"},
