@@ -21,7 +21,7 @@ func newLabTargetsCommand() *cobra.Command {
 		Short: "Run the cases for which Treetop has targets, and print each figure beside its target",
 		Long: `Runs each row as a phase of 'treetop lab bench', or of 'treetop lab sim' with --simulate, and ends with a table.
 It fails if an answer is wrong, but not for a missed target. The first six rows share one fleet, which the flags
-describe, and the five at full size share another. The default is every row that can run, but for those and the stand-ins:
+describe, and the six at full size share another. The default is every row that can run, but for those and the stand-ins:
 
 ` + targets.Help() + `
 On many hosts, run the same command on each, but for --this-host. Host 0 asks the questions, prints the waits and

@@ -44,9 +44,21 @@ func (w *weather) cutCoordinator(cut bool) {
 	}
 }
 
-// upgradeCoordinators stops and starts each in turn, once the one before is ready.
+// upgradeCoordinators stops and starts each of this host's in turn, once the one before is ready, on whichever host that runs.
 func (w *weather) upgradeCoordinators(ctx context.Context) {
-	for _, c := range w.fleet.Coordinators {
+	left := w.fleet.Coordinators
+	for _, url := range w.fleet.CoordinatorURLs {
+		if len(left) == 0 {
+			return
+		}
+		if left[0].URL != url {
+			if w.fleet.WaitRestarted(ctx, url) != nil {
+				return
+			}
+			continue
+		}
+		c := left[0]
+		left = left[1:]
 		w.note(c.Terminate(context.WithoutCancel(ctx)))
 		w.revive(c.Process)
 		if c.WaitReady(ctx) != nil {

@@ -173,9 +173,9 @@ func (w *weather) join(c Conditions, n uint64, start time.Time) {
 			w.faults.Go(func() { w.killLeader(ctx, member, start.Add(c.KillEtcd)) })
 		}
 	}
-	// Each host cuts its own links.
+	// Each host cuts its own links, and upgrades its own coordinators.
 	hasFirst := len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0]
-	if c.KillCoordinator > 0 && (hasFirst || c.CoordinatorFault == cutOff) {
+	if c.KillCoordinator > 0 && (hasFirst || c.CoordinatorFault == cutOff || c.CoordinatorFault == upgrade) {
 		w.faults.Go(func() {
 			if sleepUntil(ctx, start.Add(c.KillCoordinator)) {
 				w.failCoordinator(ctx, c)

@@ -268,6 +268,18 @@ func (f *Fleet) unconnected(ctx context.Context) (waiting int, why error) {
 	return waiting, why
 }
 
+// WaitRestarted returns once the coordinator at url, which another host stops and starts, has been unready and is ready again.
+func (f *Fleet) WaitRestarted(ctx context.Context, url string) error {
+	for _, ready := range []bool{false, true} {
+		for (probe(ctx, f.http, url+"/readyz") == nil) != ready {
+			if err := sleep(ctx, 10*time.Millisecond); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // StatesAt returns the state of each branch, by name, at one coordinator.
 func (f *Fleet) StatesAt(ctx context.Context, url string) (map[string]client.State, error) {
 	c, err := client.New(client.Config{Servers: []string{url}, Token: f.Access.Token, Transport: f.http.Transport, Patience: time.Second})

@@ -83,12 +83,15 @@ func (p *Process) await(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
-		why := p.probe(ctx, url)
+		why := probe(ctx, p.http, url)
 		if !p.Running() {
 			return errors.Join(fmt.Errorf("%s is not running", p.name), p.Err())
 		}
-		if why == nil || errors.Is(why, ErrOutdated) {
-			return why
+		if why == nil {
+			return nil
+		}
+		if errors.Is(why, ErrOutdated) {
+			return fmt.Errorf("%s %w", p.name, why)
 		}
 		if err := sleep(ctx, pause); err != nil {
 			return fmt.Errorf("%s is not ready (%v): %w\n%s", p.name, why, err, p.logTail())
@@ -96,12 +99,12 @@ func (p *Process) await(ctx context.Context, url string) error {
 	}
 }
 
-func (p *Process) probe(ctx context.Context, url string) error {
+func probe(ctx context.Context, client *http.Client, url string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	resp, err := p.http.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
 		return err
 	}
@@ -109,7 +112,7 @@ func (p *Process) probe(ctx context.Context, url string) error {
 	if resp.StatusCode != http.StatusOK {
 		problem, _ := io.ReadAll(resp.Body) // what came of it is only quoted
 		if bytes.Contains(problem, []byte(`"outdated: `)) {
-			return fmt.Errorf("%s %w: %s", p.name, ErrOutdated, problem)
+			return fmt.Errorf("%w: %s", ErrOutdated, problem)
 		}
 		return errors.New(resp.Status)
 	}

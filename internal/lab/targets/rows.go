@@ -40,6 +40,9 @@ const fullStaff = "operators=400,analysts=40"
 // fullFaults leaves out hung disks, whose filter would slow every read of every row.
 const fullFaults = "outage=2m,only=kill/pause/cut/cut-up/cut-down/flap/slow/throttle/lossy/congest"
 
+// upgradeWave is 500 of the reference fleet's branches, the most that the guide upgrades at once.
+const upgradeWave = "r02/r03/r04/r05/r06/r07/r08/r09/r10/r11"
+
 // fourDashboards is the case for which panels have targets.
 const fourDashboards = "dashboards=4,panels=16,poll=30s,rushes=0s"
 
@@ -87,6 +90,8 @@ var fleets = []fleet{
 		{"full-faults", "the same with 1% of the branches away: half of those dead, and half failing in turn",
 			load(fullStaff+","+fullFaults+",faults=0.005,dead=0.005,rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
 		{"full-crash", "1% failing; a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
+		{"full-upgrade", "ten regions' branches are killed and start again; then each coordinator is stopped and started in turn, in a rush",
+			load(fullStaff+",kill="+upgradeWave+",return=5s,rushes=24h,rush-at=%v,kill-coordinator=%[1]v,coordinator-fault=upgrade,for=%v", time.Minute, 150*time.Second), judgeFullRestart},
 		{"full-restart", "the first minute after both coordinators have been killed, and have started again with 2 cores",
 			load(fullStaff+",cores=2,rushes=0s,for=%v", time.Minute), judgeFullRestart},
 		{"full-cores", "all branches up, and one rush, on coordinators of 2 cores; without full-restart it measures their restart too",

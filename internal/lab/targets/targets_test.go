@@ -60,7 +60,7 @@ func TestEveryFigureIsMeasured(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	// Each group of rows shares a fleet.
-	for _, rows := range [][]string{{"ordinary", "rush", "panels", "faults", "overload"}, {"scattered", "large"}, {"full", "full-faults", "full-crash", "full-restart", "full-cores"}} {
+	for _, rows := range [][]string{{"ordinary", "rush", "panels", "faults", "overload"}, {"scattered", "large"}, {"full", "full-faults", "full-crash", "full-upgrade", "full-restart", "full-cores"}} {
 		t.Run(rows[0], func(t *testing.T) {
 			t.Parallel()
 			var out bytes.Buffer
