@@ -23,7 +23,7 @@ func signed(apply sink, paths uint64) sink {
 	}
 }
 
-// BenchmarkPaths times the branch's half of questions by path.
+// BenchmarkPaths times the branch's half of questions by path. Run it as BenchmarkColdPoll, with -benchtime 1x.
 func BenchmarkPaths(b *testing.B) {
 	for _, paths := range []uint64{15_000, 1_200_000} {
 		b.Run(fmt.Sprint(paths), func(b *testing.B) {
@@ -37,19 +37,22 @@ func BenchmarkPaths(b *testing.B) {
 				t.pass(b, apply, 1.0/12, 0)
 				settle(a.Store)
 			}
-			defer repeating(100*time.Millisecond, func() { must(0, apply(t.requests(updatesPerSecond/10))) })()
-			for i, sel := range []item.Selection{
+			report("getting ready for any question", "%.0f ms", millis(processorTime(a.warm)))
+			for _, sel := range []item.Selection{
 				{},
-				{Depth: item.ByPath},
-				{Depth: item.ByPath, Since: c.Load()/step*step - 2*step},
-				{Depth: item.ByPath, Filter: item.Filter{Suffix: ".ts"}},
+				{Since: c.Load()/step*step - 2*step},
+				{Prefix: "/video/"},
+				{Prefix: "/video/1"},
+				{Filter: item.Filter{Suffix: ".ts"}},
 			} {
-				sel.Counter = 1
-				v := a.newView(1+i, sel, 300, 500)
-				first := a.ask(v)
-				time.Sleep(time.Second)
-				again := a.ask(v)
-				report(fmt.Sprint(sel), "%.0f ms, and %.1f a second later", millis(first), millis(again))
+				sel.Counter, sel.Depth = 1, item.ByPath
+				var first, again []time.Duration
+				for range 5 {
+					first = append(first, a.askFirst(b, fmt.Sprint(paths), sel, 0))
+					must(0, apply(t.requests(updatesPerSecond)))
+					again = append(again, processorTime(func() { a.ask(a.newView(2+len(again), sel, 300, 500)) }))
+				}
+				report(fmt.Sprint(sel), "%s; a second later %.1f", spread(first), medianMillis(again))
 			}
 		})
 	}

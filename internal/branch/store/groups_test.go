@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	reports "github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/operators"
+)
+
+// askFirst returns the processor's time for all rounds of a question that the store has not had:
+// the leaders, two reports that name them, and some keys.
+func (a *asker) askFirst(b *testing.B, name string, sel item.Selection, also item.CounterSet) (took time.Duration) {
+	must(0, a.whileOpen(func() {
+		for _, t := range a.tallies.all {
+			if t.sieve != nil || t.tree != nil || t.sinceSeq != 0 {
+				a.tallies.drop(t)
+			}
+		}
+	}))
+	a.warm()
+	a.reporter = reports.NewReporter(testSecret, reports.PageBytes)
+	pprof.Do(b.Context(), pprof.Labels("case", name), func(context.Context) {
+		took = processorTime(func() {
+			leaders, _ := a.leaders(sel, 100)
+			var ids []item.ID
+			for _, e := range leaders {
+				ids = append(ids, e.ID)
+			}
+			v := &benchView{sel: sel, also: also, tag: 1, ceilings: 400, renamer: reports.NewRenamer(proof.NewNames(ids))}
+			a.ask(v)
+			a.ask(v)
+			a.tell(sel, &reports.Request{Ask: &wire.Ask{Leaders: 20, WholeKeys: true}})
+		})
+	})
+	return took
+}
+
+// BenchmarkFirstGroups times each grouped question that the lab's analysts ask in ten minutes, and some by path, as if it were the first.
+// Run it as BenchmarkColdPoll, with -benchtime 1x.
+func BenchmarkFirstGroups(b *testing.B) {
+	const seed = 346482
+	f := newFleetBranch(b, seed)
+	defer f.Close()
+	report("getting ready for any question", "%.0f ms", millis(processorTime(f.warm)))
+	mix, counters := operators.Reference, item.TrafficCounters()
+	mix.Duration, mix.Analysts, mix.First = 10*time.Minute, 40, 1
+	asks := operators.NewTeam(seed, f.workload.Prefixes(), []string{"any"}).Schedule(mix)
+	costs := map[string][]time.Duration{}
+	for b.Loop() {
+		for i, ask := range asks {
+			q, name := ask.Question, "depth"
+			if q.Depth == 0 {
+				continue
+			}
+			sel := item.Selection{Counter: slices.Index(counters, q.By), Prefix: q.Prefix, Depth: q.Depth, Filter: must(item.NewFilter(q.Contains, q.Exclude, q.Suffix))}
+			var also item.CounterSet
+			for _, counter := range q.Also {
+				also = also.With(slices.Index(counters, counter))
+			}
+			if q.Last > 0 {
+				sel.Since = (f.clock.Load() - int64(q.Last/time.Second)) / step * step
+			}
+			if i%5 == 0 {
+				sel.Depth, name = item.ByPath, "path"
+			}
+			if sel.Filter != (item.Filter{}) {
+				name += "+filter"
+			} else {
+				name += fmt.Sprintf(" prefix=%t window=%t also=%t", q.Prefix != "", q.Last > 0, also != 0)
+			}
+			costs[name] = append(costs[name], f.askFirst(b, name, sel, also))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(costs)) {
+		report(name, "%d questions: %s", len(costs[name]), spread(costs[name]))
+	}
+}
