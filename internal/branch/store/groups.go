@@ -116,9 +116,10 @@ func (t *Table) group(id item.ID) (number uint32) {
 		return 0
 	}
 	t.ok(t.snapshot.read(func() {
-		number = tr.find(id)
-		if int(tr.directories[number].level) != t.tally.reach.level {
-			number = 0
+		for _, isPath := range [...]bool{false, true} {
+			if found := tr.find(id, isPath); t.tally.reach.isGroup(&tr.directories[found]) {
+				number = found
+			}
 		}
 	}))
 	return number
@@ -133,5 +134,5 @@ func (t *Table) groupKey(number uint32) (string, bool) {
 	if !t.ok(err) || key == "" {
 		return "", false
 	}
-	return string(t.tally.reach.matcher.Group([]byte(key))), true
+	return string(item.Selection{Prefix: t.tally.keys.prefix, Depth: t.tally.depth}.Matcher().Group([]byte(key))), true
 }

@@ -26,7 +26,9 @@ func (a *asker) askFirst(b *testing.B, name string, sel item.Selection, also ite
 			}
 		}
 	}))
-	a.warm()
+	a.warmBy(func(t *Table) { t.Histogram() })
+	a.warmWide()
+	a.warmTree()
 	a.reporter = reports.NewReporter(testSecret, reports.PageBytes)
 	pprof.Do(b.Context(), pprof.Labels("case", name), func(context.Context) {
 		took = processorTime(func() {

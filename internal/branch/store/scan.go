@@ -93,7 +93,7 @@ func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
 	baselines.readAhead()
 	r := &chunkReader{tally: t, snapshot: p, baselines: baselines}
 	if t.tree != nil {
-		r.grouping = t.tree.grouping(t.reach.level)
+		r.grouping = t.tree.grouping(t.reach)
 	}
 	return r, nil
 }

@@ -316,7 +316,7 @@ func TestOneSearchFindsAMemberForEveryGroup(t *testing.T) {
 		t.Errorf("the key is %q", key)
 	}
 	for number, d := range tr.directories {
-		if tr.groupOf(d.member, int(d.level)) != uint32(number) {
+		if tr.groupOf(d.member, &reach{level: int(d.level)}) != uint32(number) {
 			t.Fatalf("directory %d still lacks a member", number)
 		}
 	}

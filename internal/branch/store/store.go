@@ -112,37 +112,38 @@ type Options struct {
 
 // limits bound the store's memory and files. They affect cost, and but for spaceBytes never an answer.
 type limits struct {
-	spaceBytes      int   // of the rows of each space other than that of objects
-	denseCounters   int   // that every row has room for
-	queueBytes      int   // batches waiting for the log
-	minLogBytes     int64 // a checkpoint is never due sooner
-	maxLogBytes     int64 // nor later
-	freshBytes      int   // new keys held in memory until a checkpoint
-	keyFiles        int
-	sortKeys        int // new keys that are sorted in one step; at most 1<<16
-	invertSlots     int // whose ranks in a new key file are found in one pass
-	undoEntries     int // by which the undo log may grow before it is compacted
-	keptUndo        int // in the heap, once compacted, before they are spilled
-	checkpointUndo  int // since a checkpoint began, before batches wait for it
-	changes         int // of one counter that are kept for tallies to catch up with
-	headSlots       int // a longer result is streamed from the index
-	gatherSlots     int // for which a long read of a window goes to the baselines at once
-	placedChunks    int // whose slots' directories a walk notes at once
-	knownSlots      int // whose values in the baselines a span remembers
-	tallies         int
-	cacheBytes      int           // of all tallies, spans and sieves
-	manyKeys        int           // new in one batch, beyond which memory makes room for them first
-	treeBytes       int           // of all trees, before one grows
-	groups          int           // directories in a tree, beyond which it serves no question
-	keptDirectories int           // beyond which a tree is not kept
-	codes           int           // prefixes at once; at most 255
-	wideDirectories int           // of those, how many upkeep keeps ready
-	retry           time.Duration // after a failed checkpoint
-	moveKeys        int           // in one move to the tail
-	spareKeys       int           // that memory takes beyond MemoryKeys while others move
-	patience        time.Duration // for which a batch is held, so that moves and checkpoints keep up
-	digestFiles     uint64        // kept from before the last contact with a coordinator
-	tail            tail.Limits
+	spaceBytes       int   // of the rows of each space other than that of objects
+	denseCounters    int   // that every row has room for
+	queueBytes       int   // batches waiting for the log
+	minLogBytes      int64 // a checkpoint is never due sooner
+	maxLogBytes      int64 // nor later
+	freshBytes       int   // new keys held in memory until a checkpoint
+	keyFiles         int
+	sortKeys         int // new keys that are sorted in one step; at most 1<<16
+	invertSlots      int // whose ranks in a new key file are found in one pass
+	undoEntries      int // by which the undo log may grow before it is compacted
+	keptUndo         int // in the heap, once compacted, before they are spilled
+	checkpointUndo   int // since a checkpoint began, before batches wait for it
+	changes          int // of one counter that are kept for tallies to catch up with
+	headSlots        int // a longer result is streamed from the index
+	gatherSlots      int // for which a long read of a window goes to the baselines at once
+	placedChunks     int // whose slots' directories a walk notes at once
+	knownSlots       int // whose values in the baselines a span remembers
+	tallies          int
+	cacheBytes       int           // of all tallies, spans and sieves
+	manyKeys         int           // new in one batch, beyond which memory makes room for them first
+	treeBytes        int           // of all trees, before one grows
+	groups           int           // directories in a tree, beyond which it serves no question
+	keptDirectories  int           // beyond which a tree is not kept
+	readyDirectories int           // in a tree that upkeep keeps ready
+	codes            int           // prefixes at once; at most 255
+	wideDirectories  int           // of those, how many upkeep keeps ready
+	retry            time.Duration // after a failed checkpoint
+	moveKeys         int           // in one move to the tail
+	spareKeys        int           // that memory takes beyond MemoryKeys while others move
+	patience         time.Duration // for which a batch is held, so that moves and checkpoints keep up
+	digestFiles      uint64        // kept from before the last contact with a coordinator
+	tail             tail.Limits
 }
 
 var defaultLimits = limits{
@@ -150,7 +151,7 @@ var defaultLimits = limits{
 	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024, spaceBytes: 4 << 20,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
-	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, wideDirectories: 32, retry: time.Second,
+	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, readyDirectories: 1 << 16, codes: 255, wideDirectories: 32, retry: time.Second,
 	moveKeys: 1_300_000, spareKeys: 700_000, manyKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 

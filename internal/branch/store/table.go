@@ -90,7 +90,7 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}, nil
 	}
-	if sel.Paths() && sel.Filter.Half == 0 {
+	if sel = p.withoutNeedlessPaths(sel); sel.Paths() && sel.Filter.Half == 0 {
 		t := &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}
 		return t, t.addHalves(sel)
 	}
@@ -215,7 +215,7 @@ func (t *Table) ready() bool {
 // load finds the table's slots. If its tree fills up with other directories than its groups, it moves to a new tree.
 func (t *Table) load() (err error) {
 	for p := t.snapshot; t.tally != nil && err == nil; {
-		err = cmp.Or(t.tally.filter.load(p), t.tally.readKeys(p, t.Err))
+		err = cmp.Or(t.tally.filter.load(p), t.siftHalf(), t.tally.readKeys(p, t.Err))
 		tooNested := errors.Is(err, errTooNested)
 		if !tooNested && !errors.Is(err, errTreeFull) {
 			break

@@ -122,7 +122,7 @@ func (t *tally) groupOf(slot uint32) uint32 {
 	if t.tree == nil {
 		return 0
 	}
-	return t.tree.groupOf(slot, t.reach.level)
+	return t.tree.groupOf(slot, t.reach)
 }
 
 func (t *tally) scanned() bool { return len(t.heads) > 0 }
@@ -270,6 +270,7 @@ type tallies struct {
 	spans    map[spanKey]*span
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
+	ready    readyTree
 	prefixes prefixes
 	expected int // the sum of the sieves'
 }
@@ -332,11 +333,7 @@ func (ts *tallies) drop(t *tally) {
 		ts.releaseSieve(t.sieve)
 	}
 	if t.tree != nil {
-		t.tree.users--
-		if t.tree.users == 0 {
-			ts.trees = without(ts.trees, t.tree)
-			t.tree.free()
-		}
+		ts.releaseTree(t.tree)
 	}
 	t.span.tallies = without(t.span.tallies, t)
 	if len(t.span.tallies) == 0 {

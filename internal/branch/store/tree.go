@@ -8,8 +8,9 @@ package store
 // The first question about a level under a prefix reads the keys with that prefix, and so makes the tree deeper there.
 // Nothing is ever taken out of a tree. Once it is overgrown it is dropped, and the next question starts another.
 //
-// The groups of keys with a query (paths.go) do not nest, so each level of those has a flat tree of its own. So has
-// a level whose groups fit a tree only without the directories above them.
+// The path of a key with a query (paths.go) counts as one more of its directories. It ends at the question mark, and has
+// its parent's level. Upkeep makes the tree whole beforehand, as far as that fits (readytree.go). Where it lacks paths, each
+// level of those has a flat tree of its own. So has a level whose groups fit a tree only without the directories above them.
 
 import (
 	"bytes"
@@ -46,8 +47,13 @@ type tree struct {
 	kind    treeKind
 	secret  item.Secret
 	limits  *limits
-	users   int // tallies
+	users   int // tallies, and those who are reading it for some other end
 	reaches []*reach
+	whole   *wholeReach // or nil
+	// spoilt is set if upkeep has filled it to no end, and hasPaths if some directory is a path.
+	spoilt, hasPaths bool
+	// admitted counts the keys that have been bound since upkeep last found no load under way.
+	admitted int
 	// keptUntil is when the tree is dropped if it is overgrown.
 	usedAt, keptUntil time.Duration
 
@@ -75,16 +81,27 @@ type directory struct {
 	// member is a slot that was in it. Readers replace one that no longer is, atomically.
 	member uint32
 	level  uint16
+	// In the nested tree, queried is set for a path and for the directories in its query.
+	isPath, queried bool
 }
 
 // A reach says that the tree goes down to a level under a prefix: for new keys at once, and for all once it is ready.
 type reach struct {
 	prefix  string
 	level   int
-	matcher *item.Matcher
+	paths   bool          // of the nested tree are its groups, where they are above its level
+	matcher *item.Matcher // nil if the tree's whole reach does its work
 	keyReading
 	// added is how many directories the reading of its keys has added, and addedGroups how many of those are at its level.
 	added, addedGroups int
+}
+
+// isGroup reports whether a directory is one of the reach's groups. None of those is above another.
+func (r *reach) isGroup(d *directory) bool {
+	if r.paths && d.queried {
+		return d.isPath && int(d.level) < r.level
+	}
+	return !d.isPath && int(d.level) == r.level
 }
 
 // A treeKind says what a tree holds. The zero treeKind is the tree of nested directories, and all others are flat.
@@ -100,6 +117,9 @@ func (tr *tree) flat() bool { return tr.kind != treeKind{} }
 
 // kindFor returns the kind of tree that serves a selection. Directories get a flat one if they need it, or have needed it.
 func (ts *tallies) kindFor(sel item.Selection, needsFlat bool) treeKind {
+	if ts.servingTree(treeKind{}).readyReach(sel) != nil {
+		return treeKind{}
+	}
 	if sel.Slashes() == 0 {
 		return wholePaths
 	}
@@ -150,6 +170,15 @@ func newTree(opts *Options, kind treeKind) *tree {
 	return tr
 }
 
+// releaseTree frees a tree when its last user has gone.
+func (ts *tallies) releaseTree(tr *tree) {
+	tr.users--
+	if tr.users == 0 {
+		ts.trees = without(ts.trees, tr)
+		tr.free()
+	}
+}
+
 func (tr *tree) free() {
 	free(&tr.ids)
 	free(&tr.directories)
@@ -170,6 +199,7 @@ func (tr *tree) bytes() int {
 // evictTrees drops the trees that have been unused for longest, while all together are over their limit. It spares
 // those that tables hold, and the one that was used last, whose question may have more rounds to come.
 func (ts *tallies) evictTrees(mostBytes int) {
+	ts.reviewReady()
 	size := 0
 	for _, tr := range ts.trees {
 		size += tr.bytes()
@@ -183,7 +213,7 @@ func (ts *tallies) evictTrees(mostBytes int) {
 	}
 	byAge := slices.SortedStableFunc(slices.Values(ts.trees), func(a, b *tree) int { return cmp.Compare(a.usedAt, b.usedAt) })
 	for _, tr := range byAge[:len(byAge)-1] {
-		if size <= mostBytes || slices.ContainsFunc(users[tr], func(t *tally) bool { return t.holders > 0 }) {
+		if size <= mostBytes || tr == ts.ready.held || slices.ContainsFunc(users[tr], func(t *tally) bool { return t.holders > 0 }) {
 			continue
 		}
 		size -= tr.bytes()
@@ -194,7 +224,7 @@ func (ts *tallies) evictTrees(mostBytes int) {
 }
 
 func (tr *tree) overgrown() bool {
-	return len(tr.ids) > tr.limits.keptDirectories || len(tr.reaches) > mostReaches
+	return len(tr.ids) > tr.limits.keptDirectories || len(tr.reaches) > mostReaches || tr.spoilt
 }
 
 // full reports whether the tree serves no new question.
@@ -207,6 +237,9 @@ func (tr *tree) expired(now time.Duration) bool {
 
 // findReach returns a reach that serves a selection or else nil, and its level.
 func (tr *tree) findReach(prefix string, depth int) (_ *reach, level int) {
+	if r := tr.readyReach(item.Selection{Prefix: prefix, Depth: depth}); r != nil {
+		return r, r.level
+	}
 	level = strings.Count(prefix, "/") + depth
 	if tr.flat() {
 		level = 1
@@ -246,17 +279,17 @@ func (tr *tree) put(slot, number uint32) {
 	}
 }
 
-// groupOf returns the number of a slot's directory at a level, or 0 if its key has fewer slashes.
-func (tr *tree) groupOf(slot uint32, level int) uint32 {
+// deepen puts a slot in one of its key's directories, unless it is in a deeper one. Those have higher numbers.
+func (tr *tree) deepen(slot, number uint32) { tr.put(slot, max(number, tr.directoryOf(slot))) }
+
+// groupOf returns the number of a slot's group in a reach, or 0 if it has none.
+func (tr *tree) groupOf(slot uint32, r *reach) uint32 {
 	if tr.low == nil { // upkeep is still at work on a tally that has been dropped
 		return 0
 	}
 	number := tr.directoryOf(slot)
-	for int(tr.directories[number].level) > level {
+	for number > 0 && !r.isGroup(&tr.directories[number]) {
 		number = tr.directories[number].parent
-	}
-	if int(tr.directories[number].level) < level {
-		return 0
 	}
 	return number
 }
@@ -264,13 +297,13 @@ func (tr *tree) groupOf(slot uint32, level int) uint32 {
 // A grouping is groupOf for a scan. It has the answer for each directory, so a slot costs two loads and no branch.
 type grouping struct {
 	*tree
-	level  int
+	reach  *reach
 	groups []uint32 // outside the heap
 	last   uint32   // the highest of those
 }
 
-func (tr *tree) grouping(level int) *grouping {
-	return &grouping{tr, level, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0], 0}
+func (tr *tree) grouping(r *reach) *grouping {
+	return &grouping{tr, r, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0], 0}
 }
 
 // appendGroups appends the groups of some slots. The caller holds Store.mu.
@@ -281,10 +314,10 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 	for len(g.groups) < len(g.directories) { // each comes after its parent
 		d := &g.directories[len(g.groups)] // no copy, since other readers may set its member
 		var group uint32
-		if int(d.level) == g.level {
+		if g.reach.isGroup(d) {
 			group = uint32(len(g.groups))
 			g.last = group
-		} else if int(d.level) > g.level {
+		} else if len(g.groups) > 0 {
 			group = g.groups[d.parent]
 		}
 		g.groups = append(g.groups, group)
@@ -298,11 +331,11 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 	return groups
 }
 
-// find returns the number of the directory with an id, or 0.
-func (tr *tree) find(id item.ID) uint32 {
+// find returns the number of the directory or else the path with an id, or 0. A path may have the text of its parent.
+func (tr *tree) find(id item.ID, isPath bool) uint32 {
 	n, tag := len(tr.index), rows.CellTag(id.Hi)
 	for i := rows.FirstCell(id.Hi, n); tr.index[i] != 0; i = rows.NextCell(i, n) {
-		if cell := tr.index[i]; cell&^rows.SlotMask == tag && tr.ids[cell&rows.SlotMask-1] == id {
+		if cell := tr.index[i]; cell&^rows.SlotMask == tag && tr.ids[cell&rows.SlotMask-1] == id && (tr.flat() || tr.directories[cell&rows.SlotMask-1].isPath == isPath) {
 			return cell&rows.SlotMask - 1
 		}
 	}
@@ -321,16 +354,31 @@ func (tr *tree) eachUnder(fp item.Fingerprint, bits int, f func(number uint32)) 
 	}
 }
 
+// isPath reports whether a directory's text is that of a path in the nested tree.
+func (tr *tree) isPath(text []byte) bool {
+	return !tr.flat() && len(text) > 0 && text[len(text)-1] == '?'
+}
+
+// idOf returns the id of a directory's text.
+func (tr *tree) idOf(text []byte) item.ID {
+	if tr.isPath(text) {
+		text = text[:len(text)-1]
+	}
+	return tr.secret.ID(text)
+}
+
 // number returns the number of a directory that a slot is in, and adds it and those above it if need be.
 func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
-	number := tr.find(id)
+	isPath := tr.isPath(text)
+	number := tr.find(id, isPath)
 	if number > 0 || len(text) == 0 {
 		return number
 	}
-	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
-	if !tr.flat() && !bytes.Equal(above, tr.lastParentText) {
-		tr.lastParent = tr.number(tr.secret.ID(above), above, slot)
-		tr.lastParentText = append(tr.lastParentText[:0], above...)
+	if !tr.flat() {
+		if above := fullExtent.cut(text[:len(text)-1]); !bytes.Equal(above, tr.lastParentText) {
+			tr.lastParent = tr.number(tr.idOf(above), above, slot)
+			tr.lastParentText = append(tr.lastParentText[:0], above...)
+		}
 	}
 	parent := tr.lastParent
 	if 2*len(tr.ids) >= len(tr.index) {
@@ -344,7 +392,12 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 	number = uint32(len(tr.ids))
 	rows.InsertCell(tr.index, id, number)
 	tr.ids = append(tr.ids, id)
-	tr.directories = append(tr.directories, directory{parent, slot, tr.directories[parent].level + 1})
+	above := &tr.directories[parent]
+	d := directory{parent, slot, above.level + 1, isPath, isPath || above.queried}
+	if isPath {
+		d.level, tr.hasPaths = above.level, true
+	}
+	tr.directories = append(tr.directories, d)
 	return number
 }
 
@@ -357,6 +410,11 @@ func (tr *tree) isAbove(slot uint32, level int) bool {
 // admit notes that a slot has been bound to a key.
 func (tr *tree) admit(slot uint32, key []byte) {
 	tr.put(slot, 0)
+	tr.admitted++
+	if tr.whole != nil && !tr.full() {
+		text := tr.whole.cut(key)
+		tr.put(slot, tr.number(tr.idOf(text), text, slot))
+	}
 	for _, r := range tr.reaches {
 		if !hasPrefix(key, r.prefix) {
 			continue
@@ -371,7 +429,13 @@ func (tr *tree) admit(slot uint32, key []byte) {
 // The caller holds Store.mu, if only for reading.
 func (tr *tree) memberOf(r *rows.Rows, number uint32) (slot uint32, found bool) {
 	d := &tr.directories[number]
-	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.Home[slot] != 0 }
+	isMember := func(slot uint32) bool {
+		above := tr.directoryOf(slot)
+		for above > number {
+			above = tr.directories[above].parent
+		}
+		return above == number && r.Home[slot] != 0
+	}
 	if !isMember(atomic.LoadUint32(&d.member)) {
 		tr.findMembers(r)
 	}
@@ -411,7 +475,7 @@ func (d *deepening) begin(*rows.Rows) {}
 // addGroup starts a run of slots that are in one group.
 func (d *deepening) addGroup(text []byte) {
 	d.texts = append(d.texts, text...)
-	d.groups = append(d.groups, foundGroup{d.secret.ID(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
+	d.groups = append(d.groups, foundGroup{d.idOf(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
 }
 
 func (d *deepening) look(slots []uint32, keys *item.Keys, which uint64) {
@@ -446,15 +510,24 @@ func (d *deepening) lookAtStart(slots []uint32, start []byte) {
 	d.slots = append(d.slots, slots...)
 }
 
-func (d *deepening) learn(r *rows.Rows, home uint8) error {
-	had := len(d.ids)
+// eachGroup calls f with each of the step's groups and its slots, and then forgets them.
+func (d *deepening) eachGroup(r *rows.Rows, f func(*foundGroup, []uint32)) {
 	d.prefetchSlots(r)
-	for i, group := range slices.Backward(d.groups) {
+	for i := range slices.Backward(d.groups) {
 		if (len(d.groups)-1-i)%rows.PrefetchUpdates == 0 {
 			d.prefetch(d.groups[max(i+1-rows.PrefetchUpdates, 0) : i+1])
 		}
+		f(&d.groups[i], d.slots[d.groups[i].first:])
+		d.slots = d.slots[:d.groups[i].first]
+	}
+	d.groups, d.texts = d.groups[:0], d.texts[:0]
+}
+
+func (d *deepening) learn(r *rows.Rows, home uint8) error {
+	had := len(d.ids)
+	d.eachGroup(r, func(group *foundGroup, slots []uint32) {
 		var number uint32
-		for _, slot := range d.slots[group.first:] {
+		for _, slot := range slots {
 			if r.IsAt(slot, home) && d.isAbove(slot, d.level) {
 				if number == 0 {
 					known := len(d.ids)
@@ -464,9 +537,7 @@ func (d *deepening) learn(r *rows.Rows, home uint8) error {
 				d.put(slot, number)
 			}
 		}
-		d.slots = d.slots[:group.first]
-	}
-	d.groups, d.texts = d.groups[:0], d.texts[:0]
+	})
 	d.added += len(d.ids) - had
 	switch {
 	case !d.full():

@@ -141,6 +141,7 @@ func (s *Store) warm() {
 	if s.warmBy(func(t *Table) { t.Histogram() }) {
 		if !s.isLoading() {
 			s.warmWide()
+			s.warmTree()
 		}
 		s.slide()
 	}

@@ -79,3 +79,21 @@ func (s *Sifter) keepsPaths(k *Keys) (kept uint64) {
 	}
 	return kept
 }
+
+// Adding returns a bit for each key that has a byte beyond what it shares with the one before it.
+func (k *Keys) Adding(c byte) (keys uint64) {
+	for i := 0; i < k.n; i++ {
+		from := k.parts[i].start
+		at := bytes.IndexByte(k.text[from:], c)
+		if at < 0 {
+			break
+		}
+		for from += int32(at); i+1 < k.n && k.parts[i+1].start <= from; {
+			i++
+		}
+		if from < k.parts[i].end {
+			keys |= 1 << i
+		}
+	}
+	return keys
+}
