@@ -186,7 +186,8 @@ func (tr *tree) narrower(e extent) extent {
 	// The tree may have had only a few of the keys, so the levels that are left must fit with room to spare.
 	e.levels = min(e.levels, len(byLevel)-1) - 1
 	for level, sum := 0, 0; level <= e.levels; level++ {
-		if sum += byLevel[level]; 2*sum > len(tr.directories) {
+		sum += byLevel[level]
+		if 2*sum > len(tr.directories) {
 			e.levels = level - 1
 		}
 	}
@@ -261,9 +262,8 @@ func (t *Table) siftHalf() error {
 	}
 	var tr *tree
 	err := p.write(func() {
-		if tr = ts.treeWithPaths(); sv.ready {
-			tr = nil
-		} else if tr != nil {
+		if found := ts.treeWithPaths(); found != nil && !sv.ready {
+			tr = found
 			tr.users++
 		}
 	})
@@ -287,7 +287,8 @@ func (t *Table) siftHalf() error {
 		words := set[:blocksFor(end-first, 64)]
 		under.tally.filter.keep(uint32(first), words)
 		tr.keepHalf(first, words, sv.filter.Half)
-		if missed = missed || tr.full(); !missed {
+		missed = missed || tr.full()
+		if !missed {
 			copy(sv.kept[first/64:], words)
 		}
 	})

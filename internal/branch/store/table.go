@@ -90,7 +90,8 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	if since == until || sel.Counter >= len(s.opts.Counters) {
 		return &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}, nil
 	}
-	if sel = p.withoutNeedlessPaths(sel); sel.Paths() && sel.Filter.Half == 0 {
+	sel = p.withoutNeedlessPaths(sel)
+	if sel.Paths() && sel.Filter.Half == 0 {
 		t := &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}
 		return t, t.addHalves(sel)
 	}
