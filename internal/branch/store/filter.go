@@ -340,3 +340,12 @@ func markAtHome(members []uint64, slots []uint32, homes []uint8, home uint8) {
 		}
 	}
 }
+
+// unmarkAtHome clears the bits of those slots that have a home.
+func unmarkAtHome(members []uint64, slots []uint32, homes []uint8, home uint8) {
+	for _, slot := range slots {
+		if int(slot) < len(homes) && homes[slot] == home {
+			members[slot/64] &^= 1 << (slot % 64)
+		}
+	}
+}

@@ -173,11 +173,10 @@ func (f *sifting) lookAtStart(slots []uint32, _ []byte) {
 
 func (f *sifting) learn(r *rows.Rows, home uint8) error {
 	f.cover(r.Slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
-	kept := f.usual() == 0
-	for _, slot := range f.exceptions {
-		if r.IsAt(slot, home) {
-			f.set(slot, kept)
-		}
+	if f.usual() == 0 {
+		markAtHome(f.kept, f.exceptions, r.Home, home)
+	} else {
+		unmarkAtHome(f.kept, f.exceptions, r.Home, home)
 	}
 	f.exceptions = f.exceptions[:0]
 	return nil

@@ -178,6 +178,9 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 func (t *tally) advance(p *Snapshot) error {
 	err := t.catchUp(p)
 	if err == nil && !t.scanned() {
+		t.takeRemainder(p)
+	}
+	if err == nil && !t.scanned() {
 		err = cmp.Or(t.begin(p), t.catchUp(p))
 	}
 	if err == nil && !t.scanned() { // the log has just dropped the changes since a shared scan

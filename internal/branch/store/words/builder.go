@@ -12,10 +12,13 @@ import (
 
 const (
 	// Keys with more than mostEntries words and stand-ins, or with more than mostRanges in their lists, get an empty dictionary.
-	// That bounds a builder at about 7 MB. Most keys take a tenth of that.
+	// That bounds a builder at about 10 MB. Most keys take a tenth of that.
 	mostEntries, mostRanges = 1<<15 - 1, 24 * Keys
 	// A run that looks random gets no stand-in if it has at most shortRun bytes and was seen lately, as "m3u8" or "2024" is.
 	shortRun = 8
+	// Nor do the first so many runs of each mix of kinds that has more than hexadecimal digits, if they have at most longRun bytes.
+	// Such a run is often a name, as "libgfortran5" is, and even a few stand-ins for it would have most texts read most blocks of keys.
+	spared, longRun = Keys / 16, 100
 )
 
 // A Builder makes one index after another. The zero Builder is ready.
@@ -30,6 +33,8 @@ type Builder struct {
 	ranges []keyRange
 	// lately has the hashes of some short runs that got a stand-in.
 	lately [1 << 10]uint32
+	// named counts the entries of spared runs, by their kinds.
+	named [2 * beyondASCII]int
 
 	// key is the last one, between zero bytes. Its first words are in settled, with the place of each one's last byte.
 	key     []byte
@@ -95,7 +100,14 @@ func (b *Builder) entryFor(word []byte, all kinds) (e uint16, settled bool) {
 	if !looksRandom(length, all) {
 		return b.find(word, xxh3.Hash(word), false), true
 	}
-	mayRecur := length <= shortRun && len(b.entries) < mostEntries/2
+	hasRoom := len(b.entries) < mostEntries*3/4
+	if hasRoom && all&^(digit|lowerHex|upperHex) != 0 && length <= longRun && b.named[all] < spared {
+		before := len(b.entries)
+		e = b.find(word, xxh3.Hash(word), false)
+		b.named[all] += len(b.entries) - before
+		return e, true
+	}
+	mayRecur := hasRoom && length <= shortRun
 	if mayRecur {
 		hash := xxh3.Hash(word)
 		seen := &b.lately[hash>>32%uint64(len(b.lately))]
@@ -150,6 +162,7 @@ func (b *Builder) Finish() (dictionary, lists []byte) {
 	}
 	b.keys, b.tooMany, b.text, b.entries, b.ranges, b.settled = 0, false, b.text[:0], b.entries[:0], b.ranges[:0], b.settled[:0]
 	clear(b.byHash[:])
+	clear(b.named[:])
 	return b.dictionary, b.lists
 }
 

@@ -91,6 +91,7 @@ type Search struct {
 	lists              []byte
 	fetched            []bool
 	err                error
+	having             []int // the words that have a part
 }
 
 type numbers []byte
@@ -210,10 +211,14 @@ func (s *Search) find(text []part, found *Verdict) {
 	}
 }
 
+// A part that is in very many words, as one letter is, is found sooner by reading the keys. So a search for it gives up
+// once their lists have over mostListed bytes. Finding a word takes as long as reading bytesPerWord.
+const mostListed, bytesPerWord = 2 * Keys, 32
+
 func (s *Search) findPart(p *part, found *Verdict) {
-	*found = Verdict{}
+	*found, s.having = Verdict{}, s.having[:0]
 	words := s.wordEnds.len()
-	for at := 0; ; {
+	for at, listed := 0, 0; ; {
 		n := bytes.Index(s.words[at:], p.text)
 		if n < 0 {
 			break
@@ -221,11 +226,20 @@ func (s *Search) findPart(p *part, found *Verdict) {
 		at += n
 		word := sort.Search(words-1, func(i int) bool { _, end := s.wordEnds.between(i); return end > at })
 		if _, end := s.wordEnds.between(word); at+len(p.text) <= end {
-			s.addList(word, &found.Sure)
-			at = min(end, len(s.words))
+			s.having, at = append(s.having, word), min(end, len(s.words))
+			first, last := s.listEnds.between(word)
+			listed += last - first
 		} else {
 			at++
 		}
+		listed += bytesPerWord
+		if listed > mostListed {
+			found.Maybe = everyKey.Maybe
+			return
+		}
+	}
+	for _, word := range s.having {
+		s.addList(word, &found.Sure)
 	}
 	for i := range len(s.standIns) / len(standIn{}) {
 		switch {

@@ -157,3 +157,16 @@ func TestASearchThatFailsIsSureOfNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesWithDigitsLeaveNoKeysToReadAndACommonLetterLeavesAll(t *testing.T) {
+	keys := make([]string, Keys)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("/lib%c%c%c/libgfortran%d.so", 'a'+i%26, 'a'+i/26%26, 'a'+i/26/26%4, i%500)
+	}
+	x := new(Builder).index(keys)
+	for text, want := range map[item.Texts]int{"fortran12": 0, "trap": 0, "i": Keys} {
+		if _, unsure := x.check(t, item.Filter{Contains: text}); unsure != want {
+			t.Errorf("for %q, %d keys must be read, want %d", text, unsure, want)
+		}
+	}
+}
