@@ -21,7 +21,7 @@ import (
 func (a *asker) askFirst(b *testing.B, name string, sel item.Selection, also item.CounterSet) (took time.Duration) {
 	must(0, a.whileOpen(func() {
 		for _, t := range a.tallies.all {
-			if t.sieve != nil || t.tree != nil || t.sinceSeq != 0 {
+			if t.sieve != nil || t.tree != nil && t.depth != eachDirectory || t.sinceSeq != 0 {
 				a.tallies.drop(t)
 			}
 		}
@@ -46,13 +46,28 @@ func (a *asker) askFirst(b *testing.B, name string, sel item.Selection, also ite
 	return took
 }
 
+// reportReadyTree makes the ready tree and its sums anew, and reports what they cost.
+func (a *asker) reportReadyTree() {
+	must(0, a.whileOpen(func() { a.tallies.holdReady(nil) }))
+	a.evict()
+	p := a.Pin()
+	defer p.Close()
+	tree, sums := processorTime(func() { _ = p.makeReadyTree() }), processorTime(a.warmSums)
+	must(0, p.read(func() {
+		if tr := a.tallies.ready.held; tr != nil {
+			report("the ready tree", "%d directories, %.1f MB: %.0f ms, and %.0f for its sums", len(tr.ids), float64(tr.bytes())/1e6, millis(tree), millis(sums))
+		}
+	}))
+}
+
 // BenchmarkFirstGroups times each grouped question that the lab's analysts ask in ten minutes, and some by path, as if it were the first.
 // Run it as BenchmarkColdPoll, with -benchtime 1x.
 func BenchmarkFirstGroups(b *testing.B) {
 	const seed = 346482
 	f := newFleetBranch(b, seed)
 	defer f.Close()
-	report("getting ready for any question", "%.0f ms", millis(processorTime(f.warm)))
+	f.warm()
+	f.reportReadyTree()
 	mix, counters := operators.Reference, item.TrafficCounters()
 	mix.Duration, mix.Analysts, mix.First = 10*time.Minute, 40, 1
 	asks := operators.NewTeam(seed, f.workload.Prefixes(), []string{"any"}).Schedule(mix)

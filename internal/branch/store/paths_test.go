@@ -37,7 +37,8 @@ func BenchmarkPaths(b *testing.B) {
 				t.pass(b, apply, 1.0/12, 0)
 				settle(a.Store)
 			}
-			report("getting ready for any question", "%.0f ms", millis(processorTime(a.warm)))
+			a.warm()
+			a.reportReadyTree()
 			for _, sel := range []item.Selection{
 				{},
 				{Since: c.Load()/step*step - 2*step},

@@ -72,6 +72,9 @@ func (tr *tree) readyReach(sel item.Selection) *reach {
 	if tr == nil || tr.whole == nil || !tr.whole.ready {
 		return nil
 	}
+	if sel.Depth == eachDirectory {
+		return &reach{each: &tr.whole.extent, keyReading: keyReading{ready: true}}
+	}
 	r := &reach{prefix: sel.Prefix, level: strings.Count(sel.Prefix, "/") + sel.Slashes(), paths: sel.Paths(), keyReading: keyReading{ready: true}}
 	if sel.Slashes() == 0 {
 		r.level = everyLevel
@@ -122,6 +125,7 @@ func (s *Store) warmTree() {
 	defer p.Close()
 	for errors.Is(p.makeReadyTree(), errTooWide) {
 	}
+	s.warmSums()
 }
 
 func (p *Snapshot) makeReadyTree() error {
@@ -280,13 +284,20 @@ func (t *Table) siftHalf() error {
 		return nil
 	}
 	// The sieve hears of new keys once it covers a slot. A full tree has missed some, and the keys are then read after all.
-	missed := false
+	missed, others := false, allocate[uint32](max(cap(tr.directories), lowNumbers))[:0] // 1 for each directory of the other half
+	defer free(&others)
 	err = p.store.eachChunkLocked(p.write, func(first, end int) {
 		sv.cover(p.store.rows.Slots())
 		set := rows.AllSlots
 		words := set[:blocksFor(end-first, 64)]
 		under.tally.filter.keep(uint32(first), words)
-		tr.keepHalf(first, words, sv.filter.Half)
+		for len(others) < len(tr.directories) {
+			others = append(others, 0)
+			if tr.directories[len(others)-1].queried != (sv.filter.Half == item.Queried) {
+				others[len(others)-1] = 1
+			}
+		}
+		tr.keepZeros(uint32(first), words, others)
 		missed = missed || tr.full()
 		if !missed {
 			copy(sv.kept[first/64:], words)
@@ -296,22 +307,4 @@ func (t *Table) siftHalf() error {
 		return err
 	}
 	return p.write(func() { sv.ready = true })
-}
-
-// keepHalf takes a bit for each slot from first on, and leaves those of a half.
-func (tr *tree) keepHalf(first int, words []uint64, half item.Half) {
-	for i, word := range words {
-		var queried uint64
-		for ; word != 0; word &= word - 1 {
-			bit, one := bits.TrailingZeros64(word), uint64(0)
-			if tr.directories[tr.directoryOf(uint32(first+64*i+bit))].queried {
-				one = 1
-			}
-			queried |= one << (bit & 63)
-		}
-		if half == item.Bare {
-			queried ^= words[i]
-		}
-		words[i] = queried
-	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
@@ -11,8 +10,13 @@ import (
 
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
+	known := t.readyGroups(p)
+	if known != nil && known.onlyGroups {
+		t.take(p, &scan{summary: summary{groups: known.sums}}, t.positionOf(p))
+		return nil
+	}
 	defer p.takeScanTurn()()
-	return t.scanAlone(p)
+	return t.scanBeside(p, known)
 }
 
 func (p *Snapshot) takeScanTurn() (release func()) {
@@ -23,7 +27,10 @@ func (p *Snapshot) takeScanTurn() (release func()) {
 	return p.store.scanTurn.Unlock
 }
 
-func (t *tally) scanAlone(p *Snapshot) error {
+func (t *tally) scanAlone(p *Snapshot) error { return t.scanBeside(p, nil) }
+
+// scanBeside reads no slot of the groups that are known, if any are.
+func (t *tally) scanBeside(p *Snapshot, known *knownGroups) error {
 	p.store.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
@@ -35,6 +42,9 @@ func (t *tally) scanAlone(p *Snapshot) error {
 	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
+	if known != nil {
+		sc.summary.groups, r.grouping.skips = known.sums, true
+	}
 	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil {
 			return err
@@ -122,6 +132,7 @@ func (r *chunkReader) read(chunk int) (err error) {
 			set[i] &= present[i] & touched[i] & t.sieve.word(at)
 		}
 		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
+		r.grouping.skip(first, set[:blocksFor(int(end-first), 64)])
 		r.slots = set.Append(r.slots[:0], first, end)
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
@@ -157,27 +168,6 @@ type scan struct {
 type slotValue struct {
 	slot         uint32
 	value, fixed uint64
-}
-
-// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
-func (sc *scan) addGrouped(r *chunkReader) {
-	if len(r.groups) == 0 {
-		return
-	}
-	if sc.summary.groups == nil && r.tally.keys.prefix == "" {
-		sc.summary.groups = make(groupSums, 0, r.grouping.last) // growing would leave copies
-	}
-	sc.summary.groups.cover(slices.Max(r.groups))
-	left, sums := 0, sc.summary.groups
-	for i, group := range r.groups {
-		if group > 0 {
-			sums.add(group, r.values[i])
-		} else {
-			r.slots[left], r.values[left], r.fixed[left] = r.slots[i], r.values[i], r.fixed[i]
-			left++
-		}
-	}
-	r.slots = r.slots[:left]
 }
 
 // add takes in the values of one chunk.

@@ -383,7 +383,7 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 	for _, t := range ts.all {
 		switch {
 		case t.holders > 0:
-		case now-t.usedAt > tallyIdle || t.tree != nil && t.tree.expired(now):
+		case now-t.usedAt > tallyIdle || ts.outlived(t, now):
 			ts.drop(t)
 		default:
 			unheld[t.passing()] = append(unheld[t.passing()], t)

@@ -30,6 +30,8 @@ import (
 const (
 	// mostReaches bounds the work that a tree has with each new key.
 	mostReaches = 256
+	// lowNumbers is how many directories need only two bytes a slot.
+	lowNumbers = 1 << 16
 	// overgrownFor leaves time for the later rounds of the question that made a tree overgrown.
 	overgrownFor = 30 * time.Second
 	// pathsFor is how long the tree of whole paths outlasts its last question, if it is overgrown. There is only one.
@@ -92,12 +94,17 @@ type reach struct {
 	paths   bool          // of the nested tree are its groups, where they are above its level
 	matcher *item.Matcher // nil if the tree's whole reach does its work
 	keyReading
+	// each is set if all the directories of an extent are groups (readysums.go).
+	each *extent
 	// added is how many directories the reading of its keys has added, and addedGroups how many of those are at its level.
 	added, addedGroups int
 }
 
-// isGroup reports whether a directory is one of the reach's groups. None of those is above another.
+// isGroup reports whether a directory is one of the reach's groups. A key's is the deepest of them.
 func (r *reach) isGroup(d *directory) bool {
+	if r.each != nil {
+		return d.isPath && r.each.paths || !d.isPath && int(d.level) <= r.each.levels
+	}
 	if r.paths && d.queried {
 		return d.isPath && int(d.level) < r.level
 	}
@@ -160,10 +167,10 @@ func (ts *tallies) treeOf(kind treeKind, opts *Options, now time.Duration) *tree
 }
 
 func newTree(opts *Options, kind treeKind) *tree {
-	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
+	most := opts.limits.groups + 2*item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
 	tr := &tree{
 		kind: kind, secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
-		index: allocate[uint32](4), low: allocate[uint16](rows.MaxSlots), high: allocate[uint8](rows.MaxSlots),
+		index: allocate[uint32](4), low: allocate[uint16](rows.MaxSlots + 1), high: allocate[uint8](rows.MaxSlots + 1),
 	}
 	offheap.UseHugePages(tr.ids)
 	offheap.UseHugePages(tr.directories)
@@ -190,7 +197,7 @@ func (tr *tree) free() {
 // bytes returns the memory that the tree has touched.
 func (tr *tree) bytes() int {
 	perSlot := 2
-	if len(tr.ids) > 1<<16 {
+	if len(tr.ids) > lowNumbers {
 		perSlot++
 	}
 	return len(tr.ids)*(sizeOf[item.ID]()+sizeOf[directory]()) + 4*len(tr.index) + perSlot*int(tr.lastSlot)
@@ -292,43 +299,6 @@ func (tr *tree) groupOf(slot uint32, r *reach) uint32 {
 		number = tr.directories[number].parent
 	}
 	return number
-}
-
-// A grouping is groupOf for a scan. It has the answer for each directory, so a slot costs two loads and no branch.
-type grouping struct {
-	*tree
-	reach  *reach
-	groups []uint32 // outside the heap
-	last   uint32   // the highest of those
-}
-
-func (tr *tree) grouping(r *reach) *grouping {
-	return &grouping{tr, r, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0], 0}
-}
-
-// appendGroups appends the groups of some slots. The caller holds Store.mu.
-func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
-	if g.low == nil {
-		return groups
-	}
-	for len(g.groups) < len(g.directories) { // each comes after its parent
-		d := &g.directories[len(g.groups)] // no copy, since other readers may set its member
-		var group uint32
-		if g.reach.isGroup(d) {
-			group = uint32(len(g.groups))
-			g.last = group
-		} else if len(g.groups) > 0 {
-			group = g.groups[d.parent]
-		}
-		g.groups = append(g.groups, group)
-	}
-	n := len(groups)
-	groups = slices.Grow(groups, len(slots))[:n+len(slots)]
-	added, low, high, byNumber := groups[n:][:len(slots)], g.low, g.high, g.groups
-	for i, slot := range slots {
-		added[i] = byNumber[uint32(low[slot])|uint32(high[slot])<<16]
-	}
-	return groups
 }
 
 // find returns the number of the directory or else the path with an id, or 0. A path may have the text of its parent.

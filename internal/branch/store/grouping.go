@@ -1,0 +1,117 @@
+package store
+
+// How a scan finds its slots' groups, and adds their values up.
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// A grouping is groupOf for a scan. It has the answer for each directory, so a slot costs two loads and no branch.
+// Its methods need Store.mu.
+type grouping struct {
+	*tree
+	reach  *reach
+	groups []uint32 // outside the heap
+	last   uint32   // the highest of those
+	// skips is set if the groups' sums are known, so that the scan needs only the other slots.
+	skips bool
+}
+
+func (tr *tree) grouping(r *reach) *grouping {
+	return &grouping{tree: tr, reach: r, groups: allocate[uint32](max(tr.limits.groups+2*item.MaxKeyBytes, lowNumbers))[:0]}
+}
+
+// extend takes in the directories that are new.
+func (g *grouping) extend() {
+	for len(g.groups) < len(g.directories) { // each comes after its parent
+		d := &g.directories[len(g.groups)] // no copy, since other readers may set its member
+		var group uint32
+		if g.reach.isGroup(d) {
+			group = uint32(len(g.groups))
+			g.last = group
+		} else if len(g.groups) > 0 {
+			group = g.groups[d.parent]
+		}
+		g.groups = append(g.groups, group)
+	}
+}
+
+// skip takes a bit for each slot from first on, and clears those that the scan need not read. The grouping may be nil.
+func (g *grouping) skip(first uint32, words []uint64) {
+	if g != nil && g.skips && g.low != nil {
+		g.extend()
+		g.keepZeros(first, words, g.groups)
+	}
+}
+
+// keepZeros takes a bit for each slot from first on, and leaves those whose directories are 0 in a table.
+// That must have room for lowNumbers.
+func (tr *tree) keepZeros(first uint32, words []uint64, table []uint32) {
+	byLow := (*[lowNumbers]uint32)(table[:lowNumbers])
+	isZero := func(n uint32) uint64 { return (uint64(n) - 1) >> 63 }
+	for i, word := range words {
+		var zeros uint64
+		at := first + 64*uint32(i)
+		if bits.OnesCount64(word) < 24 || len(table) > lowNumbers {
+			for ; word != 0; word &= word - 1 {
+				bit := bits.TrailingZeros64(word) & 63
+				zeros |= isZero(table[tr.directoryOf(at+uint32(bit))]) << bit
+			}
+		} else {
+			low := (*[64]uint16)(tr.low[at:])
+			for j := 60; j >= 0; j -= 4 {
+				n := (*[4]uint16)(low[j:])
+				zeros = zeros<<4 | isZero(byLow[n[0]]) | isZero(byLow[n[1]])<<1 | isZero(byLow[n[2]])<<2 | isZero(byLow[n[3]])<<3
+			}
+		}
+		words[i] &= zeros
+	}
+}
+
+// appendGroups appends the groups of some slots, unless it skips those that have any.
+func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
+	if g.low == nil || g.skips {
+		return groups
+	}
+	g.extend()
+	n := len(groups)
+	groups = slices.Grow(groups, len(slots))[:n+len(slots)]
+	added, low, high, byNumber := groups[n:][:len(slots)], g.low, g.high, g.groups
+	if len(byNumber) <= lowNumbers {
+		byLow := (*[lowNumbers]uint32)(byNumber[:lowNumbers])
+		for i, slot := range slots {
+			added[i] = byLow[low[slot]]
+		}
+		return groups
+	}
+	for i, slot := range slots {
+		added[i] = byNumber[uint32(low[slot])|uint32(high[slot])<<16]
+	}
+	return groups
+}
+
+// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
+func (sc *scan) addGrouped(r *chunkReader) {
+	if len(r.groups) == 0 {
+		return
+	}
+	if last := r.grouping.last; int(last) > len(sc.summary.groups) {
+		if r.tally.keys.prefix != "" && isLarge[uint64](int(last)) { // its groups may be few of those
+			last = slices.Max(r.groups)
+		}
+		sc.summary.groups.cover(last)
+	}
+	left, sums, values := 0, sc.summary.groups, r.values[:len(r.groups)]
+	for i, group := range r.groups {
+		if group > 0 {
+			sums.add(group, values[i])
+		} else {
+			r.slots[left], values[left], r.fixed[left] = r.slots[i], values[i], r.fixed[i]
+			left++
+		}
+	}
+	r.slots = r.slots[:left]
+}

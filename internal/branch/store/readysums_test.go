@@ -1,0 +1,34 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
+	t.Parallel()
+	s, c := readyStore(t)
+	s.sendNumbered("/a/%d/x", 0, 100)
+	s.warmTree()
+	s.sendNumbered("/b/%d/y/z?v=1", 0, 50)
+	s.sendNumbered("/a/%d/x", 50, 120)
+	for sel, want := range map[item.Selection]int{
+		{Depth: 2}: 0, {Depth: 3}: 0, {Prefix: "/a/1", Depth: 1}: 0, {Depth: 4}: 1,
+		{Depth: item.ByPath}: 1, {Prefix: "/b/2", Depth: 2 | item.ByPath}: 1, // that of the keys without a query
+	} {
+		before := s.scans()
+		s.askInTurn(1, sel)
+		if got := s.scans() - before; got != want || s.readsKeys(sel) {
+			t.Errorf("%+v took %d scans, not %d", sel, got, want)
+		}
+	}
+	c.Add(int64(2 * readySumsIdle / time.Second))
+	s.evict()
+	for key := range s.tallies.all {
+		if key.depth == eachDirectory {
+			t.Error("sums that upkeep has passed over are kept")
+		}
+	}
+}
