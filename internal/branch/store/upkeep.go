@@ -142,6 +142,7 @@ func (s *Store) warm() {
 		if !s.isLoading() {
 			s.warmWide()
 			s.warmTree()
+			s.indexWords()
 		}
 		s.slide()
 	}
