@@ -19,7 +19,9 @@ func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
 		{Depth: item.ByPath}: 1, {Prefix: "/b/2", Depth: 2 | item.ByPath}: 1, // that of the keys without a query
 	} {
 		before := s.scans()
-		s.askInTurn(1, sel)
+		p := s.Pin()
+		must(p.Select(sel)).Total()
+		p.Close()
 		if got := s.scans() - before; got != want || s.readsKeys(sel) {
 			t.Errorf("%+v took %d scans, not %d", sel, got, want)
 		}
