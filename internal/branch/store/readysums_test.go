@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -33,4 +34,15 @@ func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
 			t.Error("sums that upkeep has passed over are kept")
 		}
 	}
+}
+
+func TestReadySumsHoldWhileAQuestionDeepensTheTree(t *testing.T) {
+	t.Parallel()
+	s, _ := readyStore(t)
+	s.sendNumbered("/a/b/%d/c", 0, 600)
+	s.warmTree()
+	old := s.Pin()
+	s.sendNumbered("/a/b/%d/c", 0, 600)
+	s.askInTurn(1, item.Selection{Depth: 2}, item.Selection{Prefix: "/a/b/1", Depth: 1})
+	wantError(t, s.check(rand.New(rand.NewPCG(1, 2)), old, item.Selection{Depth: 3}), nil)
 }

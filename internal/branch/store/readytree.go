@@ -98,10 +98,17 @@ func (ts *tallies) holdReady(tr *tree) {
 	if tr != nil {
 		tr.users, tr.admitted = tr.users+1, 0
 	}
-	if ts.ready.held != nil {
-		ts.releaseTree(ts.ready.held)
-	}
+	was := ts.ready.held
 	ts.ready.held = tr
+	if was == nil {
+		return
+	}
+	for _, t := range ts.all {
+		if t.depth == eachDirectory && t.tree != tr && t.holders == 0 {
+			ts.drop(t)
+		}
+	}
+	ts.releaseTree(was)
 }
 
 // leavesReadyRoom reports whether upkeep may hold a tree. It gives way to questions that need large ones.

@@ -177,3 +177,20 @@ func TestALoadIsSparedTheReadyTree(t *testing.T) {
 		t.Errorf("%d trees are kept", n)
 	}
 }
+
+func TestQueriesThatOnlyTheTailHasAreJoined(t *testing.T) {
+	t.Parallel()
+	opts := testOptions(vfs.NewMem(), newClock())
+	opts.MemoryKeys, opts.limits.readyDirectories = 80, 150
+	s := &scanned{T: t, Store: mustOpen(t, opts)}
+	s.sendNumbered("/a?%d", 0, 5)
+	for first := 100; first < 1000; first += 100 {
+		s.sendNumbered("/b/%d", first, first+100)
+		settle(s.Store)
+	}
+	s.warmTree()
+	if readyExtent(s.Store) != fullExtent || s.tallies.ready.held.hasPaths {
+		t.Fatal("the keys with a query are still in memory")
+	}
+	s.readsKeys(item.Selection{Depth: item.ByPath})
+}
