@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"runtime/pprof"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// BenchmarkScans times the scan of a selection that has not been asked for before. Run it as BenchmarkColdPoll.
+func BenchmarkScans(b *testing.B) {
+	f := newFleetBranch(b, 346482)
+	defer f.Close()
+	f.warm()
+	ago := func(minutes int64) int64 { return (f.clock.Load() - minutes*60) / step * step }
+	wide := f.findWide()
+	cases := []struct {
+		what string
+		item.Selection
+	}{
+		{"5 minutes", item.Selection{Counter: 1, Since: ago(5)}},
+		{"15 minutes", item.Selection{Counter: 1, Since: ago(15)}},
+		{"15 minutes of requests", item.Selection{Since: ago(15)}},
+		{"15 minutes of the widest directory", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[0]}},
+		{"15 minutes of the narrowest", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[len(wide)-1]}},
+		{"an hour", item.Selection{Counter: 1, Since: ago(60)}},
+		{"5 minutes that have ended", item.Selection{Counter: 1, Since: ago(10), Until: ago(5)}},
+		{"all time", item.Selection{Counter: 2}},
+	}
+	costs, items := make([][]time.Duration, len(cases)), make([]int, len(cases))
+	for b.Loop() {
+		for i, c := range cases {
+			must(0, f.whileOpen(func() {
+				for _, t := range f.tallies.all {
+					if t.sinceSeq != 0 || t.counter == c.Counter && t.filter == nil {
+						f.tallies.drop(t)
+					}
+				}
+			}))
+			p := f.Pin()
+			pprof.Do(b.Context(), pprof.Labels("case", c.what), func(context.Context) {
+				costs[i] = append(costs[i], processorTime(func() { items[i] = must(p.Select(c.Selection)).Histogram().Above(0) }))
+			})
+			p.Close()
+		}
+	}
+	for i, c := range cases {
+		report(c.what, "%d items: %s", items[i], spread(costs[i]))
+	}
+}
