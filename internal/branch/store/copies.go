@@ -76,11 +76,11 @@ func openCopy(f disk.Folder, name string, b manifest.Baseline, l *manifest.Manif
 		}
 	}()
 	for {
-		file, err := f.OpenBlocks(name)
+		file, err := f.OpenBuffered(name)
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, &copyFile{BlockBuffer: disk.NewBlockBuffer(file), chunks: blocksFor(int(b.Slots), rows.ChunkSlots), counters: b.Counters})
+		r.files = append(r.files, &copyFile{BlockBuffer: file, chunks: blocksFor(int(b.Slots), rows.ChunkSlots), counters: b.Counters})
 		base, last := b.Base, file.Blocks()-1
 		if file.Format >= disk.BasedFormat {
 			text, err := file.Read(last, new([]byte))
@@ -200,8 +200,8 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 		return nil
 	case r.pin != nil:
 		return r.pin.read(func() { r.pin.load(slots, counter, values) })
-	// Picking one value costs about as much as unpacking four. The last file is the oldest.
-	case len(slots) > rows.ChunkSlots/4 || r.files[len(r.files)-1].Format < disk.PackedFormat:
+	// Picking one value costs about as much as unpacking two. The last file is the oldest.
+	case len(slots) > rows.ChunkSlots/2 || r.files[len(r.files)-1].Format < disk.PackedFormat:
 		if r.scratch == nil {
 			r.scratch = new(disk.Column)
 		}
@@ -219,9 +219,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 		if err := f.parse(block); err != nil {
 			return err
 		}
-		for i, slot := range slots {
-			values[i] += f.packed.At(slot % rows.ChunkSlots)
-		}
+		f.packed.AddEach(slots, values)
 	}
 	return nil
 }

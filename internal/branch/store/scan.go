@@ -23,7 +23,10 @@ func (p *Snapshot) takeScanTurn() (release func()) {
 	return p.store.scanTurn.Unlock
 }
 
-func (t *tally) scanAlone(p *Snapshot) error {
+func (t *tally) scanAlone(p *Snapshot) error { return t.scanUnless(p, func() bool { return false }) }
+
+// scanUnless leaves the tally as it was if it is told to stop in the first half.
+func (t *tally) scanUnless(p *Snapshot, stop func() bool) error {
 	p.store.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
@@ -36,7 +39,7 @@ func (t *tally) scanAlone(p *Snapshot) error {
 	defer freeScratch(&room)
 	sc.above = room[:0]
 	for chunk := range p.chunks() {
-		if err := r.read(chunk); err != nil {
+		if err := r.read(chunk); err != nil || 2*chunk < p.chunks() && stop() {
 			return err
 		}
 		sc.addGrouped(r)
@@ -75,23 +78,40 @@ func (t *tally) take(p *Snapshot, sc *scan, position uint64) {
 
 // A chunkReader reads a tally's values at a snapshot, fastest in the order of the chunks.
 type chunkReader struct {
-	tally     *tally
-	snapshot  *Snapshot
-	baselines *spanReader
-	grouping  *grouping
-	division  *division
-	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
+	tally    *tally
+	snapshot *Snapshot
+	grouping *grouping
+	division *division
+	// Of the last chunk: the selected slots, less some that have no value, and their groups if the tally has any.
 	slots, groups []uint32
+	// columns has the tally's own, and then any others. There are others only if all are dense, and the window is open.
+	columns []*spanColumn
+	spanColumn
+}
+
+// A spanColumn has a span's values and fixed amounts for a chunkReader's slots.
+type spanColumn struct {
+	baselines     *spanReader
 	values, fixed disk.Column
 }
 
+// addColumn makes the reader fill a column with a counter.
+func (r *chunkReader) addColumn(c *spanColumn, counter int) (err error) {
+	key := r.tally.spanKey
+	key.counter = counter
+	c.baselines, err = key.open(r.snapshot)
+	if err == nil {
+		c.baselines.readAhead()
+		r.columns = append(r.columns, c)
+	}
+	return err
+}
+
 func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
-	baselines, err := t.open(p)
-	if err != nil {
+	r := &chunkReader{tally: t, snapshot: p}
+	if err := r.addColumn(&r.spanColumn, t.counter); err != nil {
 		return nil, err
 	}
-	baselines.readAhead()
-	r := &chunkReader{tally: t, snapshot: p, baselines: baselines}
 	if t.tree != nil {
 		r.grouping = t.tree.grouping(t.reach.level)
 	}
@@ -99,7 +119,9 @@ func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
 }
 
 func (r *chunkReader) close() {
-	r.baselines.close()
+	for _, c := range r.columns {
+		c.baselines.close()
+	}
 	if r.grouping != nil {
 		free(&r.grouping.groups)
 	}
@@ -130,14 +152,29 @@ func (r *chunkReader) read(chunk int) (err error) {
 			r.division.place(r.slots)
 		}
 		if !t.ended() {
-			p.load(r.slots, t.counter, r.values[:])
+			for _, c := range r.columns {
+				p.load(r.slots, c.baselines.counter, c.values[:])
+			}
 		}
 	})
-	if err == nil && len(r.slots) > 0 && t.readsBaselines() {
-		err = r.baselines.read(r.slots, r.fixed[:])
-		for i := range r.slots {
-			r.values[i] = t.value(r.values[i], r.fixed[i])
+	for _, c := range r.columns {
+		if err == nil && len(r.slots) > 0 && t.readsBaselines() {
+			err = c.inWindow(r.slots)
 		}
+	}
+	return err
+}
+
+// inWindow turns the counters of some slots into their values in the window.
+func (c *spanColumn) inWindow(slots []uint32) error {
+	values, fixed := c.values[:len(slots)], c.fixed[:len(slots)]
+	err := c.baselines.read(slots, fixed)
+	if c.baselines.ended() {
+		copy(values, fixed)
+		return err
+	}
+	for i, amount := range fixed {
+		values[i] -= amount
 	}
 	return err
 }
@@ -182,16 +219,21 @@ func (sc *scan) addGrouped(r *chunkReader) {
 
 // add takes in the values of one chunk.
 func (sc *scan) add(r *chunkReader) {
-	sum, floor := uint64(0), sc.floor
+	var large places
+	sum, floor, n := uint64(0), sc.floor, uint64(0)
 	for i, v := range r.values[:len(r.slots)] {
-		sc.buckets[i%4][bucketOf(v)]++
+		sc.buckets[i&3][bucketOf(v)]++
 		sum += v
-		if v > floor {
-			sc.above = append(sc.above, slotValue{r.slots[i], v, r.fixed[i]})
-		}
+		large[n%rows.ChunkSlots], n = uint16(i), n+(floor-v)>>63
+	}
+	for _, i := range large[:n] {
+		sc.above = append(sc.above, slotValue{r.slots[i], r.values[i], r.fixed[i]})
 	}
 	sc.sum = sum
 }
+
+// places are some among a chunkReader's slots. Noting those of the large values first takes no branch, and none could be foreseen.
+type places [rows.ChunkSlots]uint16
 
 // endChunk reports whether the floor is due to be raised. If so, it has counted the buckets.
 func (sc *scan) endChunk() (due bool) {

@@ -25,7 +25,7 @@ func BenchmarkScans(b *testing.B) {
 		{"15 minutes of requests", item.Selection{Since: ago(15)}},
 		{"15 minutes of the widest directory", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[0]}},
 		{"15 minutes of the narrowest", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[len(wide)-1]}},
-		{"an hour", item.Selection{Counter: 1, Since: ago(60)}},
+		{"15 minutes of a third counter", item.Selection{Counter: 2, Since: ago(15)}},
 		{"5 minutes that have ended", item.Selection{Counter: 1, Since: ago(10), Until: ago(5)}},
 		{"all time", item.Selection{Counter: 2}},
 	}
@@ -33,6 +33,7 @@ func BenchmarkScans(b *testing.B) {
 	for b.Loop() {
 		for i, c := range cases {
 			must(0, f.whileOpen(func() {
+				f.tallies.sharing = sharing{}
 				for _, t := range f.tallies.all {
 					if t.sinceSeq != 0 || t.counter == c.Counter && t.filter == nil {
 						f.tallies.drop(t)

@@ -460,11 +460,11 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
 	p.store.rows.Load(slots, counter, values)
 	generations := p.store.undo.generation - p.generation
-	for i, slot := range slots {
-		if p.mayHaveChanged(values[i], generations) {
-			values[i] = p.value(slot, counter)
+	for i, stamped := range values[:len(slots)] {
+		if p.mayHaveChanged(stamped, generations) {
+			stamped = p.value(slots[i], counter)
 		}
-		values[i] &= rows.ValueMask
+		values[i] = stamped & rows.ValueMask
 	}
 }
 

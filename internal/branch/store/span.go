@@ -36,9 +36,6 @@ type span struct {
 	// Guarded by Store.mu.
 	tallies []*tally
 	usedAt  time.Duration
-	// shared may be nil. Until shareUntil, the first scan of a wide directory makes it (wide.go).
-	shared     *sharedScan
-	shareUntil time.Duration
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.
@@ -91,7 +88,7 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 		fixed[i] = amount
 	}
 	sp.mu.Unlock()
-	fetched, err := sp.fetch(p, unknown, p.paceShort)
+	fetched, err := sp.fetchChanged(p, unknown)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +101,33 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 		fixed[place], sp.known[unknown[i]] = fetched[i], fetched[i]
 	}
 	return fixed, nil
+}
+
+// fetchChanged is fetch for the slots that a question names. Most of those may have had nothing here in the
+// window, or never anything in a rare counter. The rows then give their amounts, and no baseline is read for them.
+func (k spanKey) fetchChanged(p *Snapshot, slots []uint32) ([]uint64, error) {
+	fixed, done := make([]uint64, len(slots)), 0
+	changed, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
+	err := p.inChunks(slots, func(chunk []uint32) {
+		p.store.rows.Load(chunk, k.counter, fixed[done:])
+		for _, slot := range chunk {
+			fixed[done] &= rows.ValueMask
+			if fixed[done] > 0 && p.store.rows.Touched.Has(k.sinceSeq, slot) {
+				changed, places = append(changed, slot), append(places, int32(done))
+			} else if k.ended() {
+				fixed[done] = 0
+			}
+			done++
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	fetched, err := k.fetch(p, changed, p.paceShort)
+	for i, amount := range fetched {
+		fixed[places[i]] = amount
+	}
+	return fixed, err
 }
 
 // isWorthRemembering reports whether a head is short enough that its span may remember all its slots.
@@ -148,50 +172,49 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32, pace func()) ([]uint64, erro
 		return nil, err
 	}
 	defer r.close()
-	fixed, groups := make([]uint64, len(slots)), byChunk(slots)
-	if 3*len(groups) > max(r.later.chunks, r.moved.chunks) {
+	places, chunks := byChunk(slots)
+	if 3*chunks > max(r.later.chunks, r.moved.chunks) {
 		r.readAhead()
 	}
+	fixed := make([]uint64, len(slots))
 	var some []uint32
 	var amounts []uint64
-	for _, places := range groups {
+	for len(places) > 0 {
 		pace()
 		some, amounts = some[:0], amounts[:0]
 		for _, place := range places {
+			if slots[place]/rows.ChunkSlots != slots[places[0]]/rows.ChunkSlots {
+				break
+			}
 			some, amounts = append(some, slots[place]), append(amounts, 0)
 		}
 		if err := r.read(some, amounts); err != nil {
 			return nil, err
 		}
-		for i, place := range places {
-			fixed[place] = amounts[i]
+		for i, amount := range amounts {
+			fixed[places[i]] = amount
 		}
+		places = places[len(some):]
 	}
 	return fixed, nil
 }
 
-// byChunk returns the places of some slots in their list, grouped by the slots' chunks.
-func byChunk(slots []uint32) (groups [][]int32) {
-	var counts []int
+// byChunk returns the places of some slots in their list, in the order of the slots' chunks, and how many chunks those are.
+func byChunk(slots []uint32) (places []int32, chunks int) {
+	next := make([]int32, slices.Max(slots)/rows.ChunkSlots+1)
 	for _, slot := range slots {
-		chunk := int(slot / rows.ChunkSlots)
-		if chunk >= len(counts) {
-			counts = append(counts, make([]int, chunk+1-len(counts))...)
-		}
-		counts[chunk]++
+		next[slot/rows.ChunkSlots]++
 	}
-	places := make([]int32, len(slots))
-	for chunk, n := range counts {
-		if n > 0 {
-			counts[chunk] = len(groups) // from here on, the chunk's group
-			groups, places = append(groups, places[:0:n]), places[n:]
-		}
+	var before int32
+	for chunk, n := range next {
+		next[chunk], before, chunks = before, before+n, chunks+int(min(n, 1))
 	}
+	places = make([]int32, len(slots))
 	for place, slot := range slots {
-		group := &groups[counts[slot/rows.ChunkSlots]]
-		*group = append(*group, int32(place))
+		places[next[slot/rows.ChunkSlots]] = int32(place)
+		next[slot/rows.ChunkSlots]++
 	}
-	return groups
+	return places, chunks
 }
 
 // A spanReader reads fixed amounts, as one baseline less an earlier one. For an open window those are its start and seq 0.

@@ -330,16 +330,17 @@ func (t *Table) keysAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
 
 // eachValue calls f for some slots that are items, until it returns false.
 func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value uint64) bool) {
-	var g gathered
+	g := borrowGathered()
+	defer g.giveBack()
 	for part := range slices.Chunk(slots, t.gatherSlots()) {
 		g.empty()
 		for chunk := range slices.Chunk(part, rows.ReadSlots) {
 			t.Pace(len(chunk))
-			if !t.ok(t.snapshot.read(func() { t.gather(&g, chunk) })) {
+			if !t.ok(t.snapshot.read(func() { t.gather(g, chunk) })) {
 				return
 			}
 		}
-		if !t.inWindow(&g) {
+		if !t.inWindow(g) {
 			return
 		}
 		for i, slot := range g.slots {
@@ -358,6 +359,16 @@ type gathered struct {
 }
 
 func (g *gathered) empty() { g.slots, g.ids, g.values = g.slots[:0], g.ids[:0], g.values[:0] }
+
+// spareGathered keeps their arrays from one read to the next. They would be half of a dashboard's garbage.
+var spareGathered = sync.Pool{New: func() any { return new(gathered) }}
+
+func borrowGathered() *gathered { return spareGathered.Get().(*gathered) }
+
+func (g *gathered) giveBack() {
+	g.empty()
+	spareGathered.Put(g)
+}
 
 // gather adds the rows of some slots that are items. The caller holds Store.mu.
 func (t *Table) gather(g *gathered, slots []uint32) {

@@ -271,6 +271,7 @@ type tallies struct {
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
 	prefixes prefixes
+	sharing  sharing
 	expected int // the sum of the sieves'
 }
 
@@ -377,11 +378,7 @@ const tallyBytes = 2 << 10
 // lose every tally when a dashboard's cycle of questions is slightly too large.
 func (ts *tallies) evict(limits *limits, now time.Duration) {
 	defer ts.evictTrees(limits.treeBytes)
-	for _, sp := range ts.spans {
-		if sp.shared != nil && now-sp.shared.madeAt > sharedScanLife {
-			sp.shared = nil
-		}
-	}
+	ts.sharing.evict(now)
 	unheld := map[bool][]*tally{} // by whether they are passing
 	for _, t := range ts.all {
 		switch {

@@ -125,9 +125,9 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
-		for _, sp := range s.tallies.spans {
-			if sp.shared != nil && !sp.ended() {
-				needed[sp.counter] = min(needed[sp.counter], sp.shared.position)
+		for key, shared := range s.tallies.sharing.scans {
+			if !key.ended() {
+				needed[key.counter] = min(needed[key.counter], shared.position)
 			}
 		}
 		for counter, oldest := range s.undo.pins[0].changed {

@@ -137,10 +137,8 @@ func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 	c.Add(int64(sharedScanLife/time.Second) + 1)
 	s.evict()
 	must(0, s.whileOpen(func() {
-		for _, sp := range s.tallies.spans {
-			if sp.shared != nil {
-				t.Errorf("%+v still has its shared scan", sp.spanKey)
-			}
+		if left := s.tallies.sharing; len(left.scans)+len(left.windows) > 0 {
+			t.Errorf("%+v is still kept", left)
 		}
 	}))
 }
@@ -168,11 +166,10 @@ func TestSharedScansAgainstModel(t *testing.T) {
 			s, shared := mustOpen(t, opts), map[*sharedScan]bool{}
 			noteShared := func() {
 				must(0, s.whileOpen(func() {
-					for _, sp := range s.tallies.spans {
-						shared[sp.shared] = true
+					for _, sc := range s.tallies.sharing.scans {
+						shared[sc] = true
 					}
 				}))
-				delete(shared, nil)
 			}
 			mustSend(t, s, "", 0, one("/first", 1))
 			m.add(c.Load(), []line{one("/first", 1)})

@@ -80,19 +80,23 @@ type BlockFile struct {
 }
 
 func (f Folder) OpenBlocks(name string) (*BlockFile, error) {
+	return f.openBlocks(name, new(blockMemory))
+}
+
+func (f Folder) openBlocks(name string, m *blockMemory) (*BlockFile, error) {
 	file, size, format, err := f.open(name)
 	if err != nil {
 		return nil, err
 	}
 	b := &BlockFile{folder: f, Name: name, File: file, Size: size, Format: format}
-	if err := b.readIndex(size - TrailerBytes); err != nil {
+	if err := b.readIndex(size-TrailerBytes, m); err != nil {
 		b.Close()
 		return nil, err
 	}
 	return b, nil
 }
 
-func (b *BlockFile) readIndex(trailerAt int64) error {
+func (b *BlockFile) readIndex(trailerAt int64, m *blockMemory) error {
 	trailer, err := b.folder.readSealed(b.File, b.Name, trailerAt, make([]byte, TrailerBytes))
 	if err != nil {
 		return err
@@ -101,12 +105,12 @@ func (b *BlockFile) readIndex(trailerAt int64) error {
 	if indexAt < HeaderBytes || indexAt > trailerAt {
 		return b.folder.Damage(b.Name, trailerAt, "the index is outside the file")
 	}
-	index, err := b.folder.readSealed(b.File, b.Name, indexAt, make([]byte, trailerAt-indexAt))
+	m.buf = slices.Grow(m.buf[:0], int(trailerAt-indexAt))
+	index, err := b.folder.readSealed(b.File, b.Name, indexAt, m.buf[:trailerAt-indexAt])
 	if err != nil {
 		return err
 	}
-	b.Offsets = append(make([]int64, 0, 2+len(index)/2), HeaderBytes) // most lengths take two bytes
-	offsets, at := b.Offsets, int64(HeaderBytes)
+	offsets, at := append(slices.Grow(m.offsets[:0], 2+len(index)/2), HeaderBytes), int64(HeaderBytes) // most lengths take two bytes
 	for len(index) > 0 {
 		length, n := binary.Uvarint(index) // lengths are so alike that its branches are foreseen
 		if n <= 0 {
@@ -115,7 +119,7 @@ func (b *BlockFile) readIndex(trailerAt int64) error {
 		at += int64(min(length, uint64(indexAt))) + 4
 		offsets, index = append(offsets, at), index[n:]
 	}
-	b.Offsets = offsets
+	b.Offsets, m.offsets = offsets, offsets
 	if b.Offsets[b.Blocks()] != indexAt {
 		return b.folder.Damage(b.Name, indexAt, "the index does not fit the blocks")
 	}
@@ -146,21 +150,38 @@ type BlockBuffer struct {
 	Ahead, Early bool
 	First, End   int // the blocks in buf
 	Buf          []byte
+	borrowed     *blockMemory
 }
 
-// spareBuffers has the memory of closed blockBuffers. One poll of a dashboard opens dozens.
-var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// blockMemory is the room for a file's blocks and for its index.
+type blockMemory struct {
+	buf     []byte
+	offsets []int64
+}
+
+// spareMemory has that of closed BlockBuffers. One poll of a dashboard opens hundreds.
+var spareMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 
 func NewBlockBuffer(file *BlockFile) BlockBuffer {
-	return BlockBuffer{BlockFile: file, Buf: *spareBuffers.Get().(*[]byte)}
+	m := spareMemory.Get().(*blockMemory)
+	return BlockBuffer{BlockFile: file, Buf: m.buf, borrowed: m}
 }
 
-// Close closes the file. No block may be used after it.
+// OpenBuffered opens a file for one reader, which leaves little garbage.
+func (f Folder) OpenBuffered(name string) (BlockBuffer, error) {
+	m := spareMemory.Get().(*blockMemory)
+	file, err := f.openBlocks(name, m)
+	return BlockBuffer{BlockFile: file, Buf: m.buf, borrowed: m}, err
+}
+
+// Close closes the file. No block may be used after it, and no offset.
 func (b *BlockBuffer) Close() {
 	b.BlockFile.Close()
-	buf := b.Buf
-	b.Buf, b.First, b.End = nil, 0, 0
-	spareBuffers.Put(&buf)
+	if b.borrowed != nil {
+		b.borrowed.buf = b.Buf
+		spareMemory.Put(b.borrowed)
+	}
+	b.Buf, b.borrowed, b.First, b.End = nil, nil, 0, 0
 }
 
 // Get returns a block, with packRoom of capacity after it. It is valid until the next call.

@@ -124,41 +124,57 @@ type PackedColumn struct {
 
 type packedRun struct {
 	at    uint32 // where its values start in data
-	Mask  uint16 // which values it has
+	Mask  uint16 // which values it has, unless Width is 0
 	Width uint8
 }
 
 // parse finds the runs of a block, which must have packRoom of capacity after it.
 func (c *PackedColumn) parse(b []byte) (ok bool) {
-	c.data = b[:cap(b)]
-	at, i := 0, 0
+	data, at, i := b[:cap(b)], 0, 0
+	c.data = data
 	for ; at < len(b) && i < chunkRuns; i++ {
-		width := b[at] &^ sparseRun
+		first := int(b[at])
+		width := first &^ sparseRun
 		if width > rows.ValueBits {
 			return false
 		}
 		// Each run starts where the last ends, so a pass over a baseline takes as long as these additions do.
-		if b[at] == width {
-			c.Runs[i] = packedRun{uint32(at + 1), math.MaxUint16, width}
-			at += 1 + PackSlots/8*int(b[at])
-		} else {
-			mask := binary.LittleEndian.Uint16(c.data[at+1:])
-			c.Runs[i] = packedRun{uint32(at + 3), mask, width}
-			at += 3 + packedBytes(bits.OnesCount16(mask), uint(width))
+		if uint(first-1) < sparseRun-1 {
+			c.Runs[i] = packedRun{uint32(at + 1), math.MaxUint16, uint8(width)}
+			at += 1 + PackSlots/8*first
+		} else { // empty runs lie at random among sparse ones, and so get no branch of their own
+			mask, start := binary.LittleEndian.Uint16(data[at+1:at+3]), at+1+first/sparseRun*2
+			c.Runs[i] = packedRun{uint32(start), mask, uint8(width)}
+			at = start + packedBytes(bits.OnesCount16(mask), uint(width))
 		}
 	}
 	clear(c.Runs[i:])
 	return at == len(b)
 }
 
-// At returns the value at a place in the chunk.
-func (c *PackedColumn) At(i uint32) uint64 {
-	r, bit := c.Runs[i/PackSlots], uint16(1)<<(i%PackSlots)
-	if r.Mask&bit == 0 {
-		return 0
+// AddEach adds to each of some values that of its slot. It has no branch on whether a run has the slot, since none could be foreseen.
+func (c *PackedColumn) AddEach(slots []uint32, values []uint64) {
+	data, values := c.data, values[:len(slots)]
+	for i, slot := range slots {
+		r := &c.Runs[slot/PackSlots%chunkRuns]
+		upTo := uint32(r.Mask) * toTop[slot%PackSlots]
+		bit := uint(bits.OnesCount32(upTo<<1)) * uint(r.Width)
+		at := uint(r.at) + bit/8
+		values[i] += binary.LittleEndian.Uint64(data[at:at+8]) >> (bit % 8) & lowBits[r.Width] & uint64(int32(upTo)>>31)
 	}
-	return readBits(c.data[r.at:], uint32(bits.OnesCount16(r.Mask&(bit-1)))*uint32(r.Width), uint32(r.Width))
 }
+
+// These stand in for shifts, which take three times as long unless the build is for a recent processor.
+// A mask times toTop[i] has its bit i at the top, and lowBits[n] has the n lowest set.
+var toTop, lowBits = func() (toTop [PackSlots]uint32, lowBits [256]uint64) {
+	for i := range toTop {
+		toTop[i] = 1 << (31 - i)
+	}
+	for n := range lowBits {
+		lowBits[n] = 1<<n - 1
+	}
+	return toTop, lowBits
+}()
 
 func (c *PackedColumn) addTo(values *Column) {
 	for i, r := range &c.Runs {

@@ -44,10 +44,13 @@ func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
 		if err := got.Add(file, 0); err != nil || *got != *want {
 			t.Errorf("the file has another column %d (%v)", i, err)
 		}
+		var slots []uint32
 		for slot := range uint32(rows.ChunkSlots) {
-			if got := packed.At(slot); got != want[slot] {
-				t.Fatalf("slot %d of chunk %d is %d, want %d", slot, i, got, want[slot])
-			}
+			slots = append(slots, rows.ChunkSlots+slot)
+		}
+		clear(got[:])
+		if packed.AddEach(slots, got[:]); *got != *want {
+			t.Errorf("slot by slot, the file has another column %d", i)
 		}
 	}
 	if size := len(chunks[5].Append(nil)); size > chunkRuns+rows.ChunkSlots/40*9 {

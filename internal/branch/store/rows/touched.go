@@ -52,6 +52,21 @@ func (t touched) Since(seq uint64, chunk int) (set SlotSet) {
 	return set
 }
 
+// Has reports whether a slot may have changed after a seq.
+func (t touched) Has(seq uint64, slot uint32) bool {
+	if len(t) == 0 || seq < t[0].seq {
+		return true
+	}
+	var word uint64
+	for _, stretch := range slices.Backward(t) {
+		word |= stretch.slots[slot/64]
+		if stretch.seq <= seq {
+			break
+		}
+	}
+	return word>>(slot%64)&1 == 1
+}
+
 func (t *touched) free() {
 	for i := range *t {
 		offheap.Release(&(*t)[i].slots)
