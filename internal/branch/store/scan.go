@@ -113,7 +113,7 @@ func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
 		return nil, err
 	}
 	if t.tree != nil {
-		r.grouping = t.tree.grouping(t.reach.level)
+		r.grouping = t.tree.grouping(t.reach)
 	}
 	return r, nil
 }
