@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
@@ -191,9 +192,24 @@ type scan struct {
 	buckets [4][256]uint32
 }
 
+// A slotValue has a slot, the level of its value and its fixed amount. Floors are the ceilings of levels, so a list needs no more.
+// A shared scan lists a third of a million, and takes longer to move their bytes than to find them.
 type slotValue struct {
-	slot         uint32
-	value, fixed uint64
+	slot      uint32
+	low, high uint32 // the amount, under the level
+}
+
+func newSlotValue(slot uint32, level item.Level, fixed uint64) slotValue {
+	return slotValue{slot, uint32(fixed), uint32(level)<<24 | uint32(fixed>>32)}
+}
+
+func (it slotValue) level() item.Level { return item.Level(it.high >> 24) }
+
+func (it slotValue) fixed() uint64 { return uint64(it.high&(1<<24-1))<<32 | uint64(it.low) }
+
+// list adds a slot whose value is above the floor.
+func (sc *scan) list(slot uint32, value, fixed uint64) {
+	sc.above = append(sc.above, newSlotValue(slot, bucketLevels[bucketOf(value)], fixed))
 }
 
 // addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
@@ -227,7 +243,7 @@ func (sc *scan) add(r *chunkReader) {
 		large[n%rows.ChunkSlots], n = uint16(i), n+(floor-v)>>63
 	}
 	for _, i := range large[:n] {
-		sc.above = append(sc.above, slotValue{r.slots[i], r.values[i], r.fixed[i]})
+		sc.list(r.slots[i], r.values[i], r.fixed[i])
 	}
 	sc.sum = sum
 }
@@ -237,12 +253,18 @@ type places [rows.ChunkSlots]uint16
 
 // endChunk reports whether the floor is due to be raised. If so, it has counted the buckets.
 func (sc *scan) endChunk() (due bool) {
-	sc.summary.addToSum(sc.sum)
-	sc.sum, due = 0, len(sc.above) > sc.depth+sc.depth/2
+	sc.carrySum()
+	due = len(sc.above) > sc.depth+sc.depth/2
 	if due {
 		sc.count()
 	}
 	return due
+}
+
+// carrySum moves a chunk's sum to the summary.
+func (sc *scan) carrySum() {
+	sc.summary.addToSum(sc.sum)
+	sc.sum = 0
 }
 
 // count moves the buckets to the summary.
@@ -265,17 +287,18 @@ func (sc *scan) head() *tallyHead {
 
 func (sc *scan) raiseFloor() {
 	sc.floor = max(sc.floor, sc.summary.levels.Leaving(sc.depth, 0).Ceiling())
-	sc.above = keepAbove(sc.above, sc.floor)
+	sc.above = appendAbove(sc.above[:0], sc.above, sc.floor)
 }
 
-// keepAbove leaves the values that are above a floor. It has no branch on them, since none could be foreseen.
-func keepAbove(values []slotValue, floor uint64) []slotValue {
-	n := 0
+// appendAbove appends those of some values that are above a floor, perhaps in their own place. It has no branch on them, since none could be foreseen.
+func appendAbove(list, values []slotValue, floor uint64) []slotValue {
+	n, level := uint(len(list)), uint(item.LevelOf(floor))
+	list = slices.Grow(list, len(values))[:len(list)+len(values)]
 	for _, it := range values {
-		values[n] = it
-		n += int((floor - it.value) >> 63)
+		list[n] = it
+		n += (level - uint(it.level())) >> (bits.UintSize - 1)
 	}
-	return values[:n]
+	return list[:n]
 }
 
 // bucketOf rounds a value up to three significant bits as item.LevelOf does, but in a third of the

@@ -152,15 +152,11 @@ func (t *tally) takeShared(p *Snapshot) bool {
 	sum.raiseFloor()
 	room := spareValues.Get().(*[]slotValue)
 	defer spareValues.Put(room)
-	*room = slices.Grow((*room)[:0], sum.summary.levels.Above(item.LevelOf(sum.floor)))
-	sum.above = *room
+	sum.above = (*room)[:0]
 	for _, part := range under {
-		for _, it := range part.above {
-			if it.value > sum.floor {
-				sum.above = append(sum.above, it)
-			}
-		}
+		sum.above = appendAbove(sum.above, part.above, sum.floor)
 	}
+	*room = sum.above
 	t.take(p, sum, shared.position)
 	return true
 }
@@ -190,11 +186,9 @@ func (k spanKey) scanShared(p *Snapshot) error {
 		}
 	}
 	// A part lists only as many slots as the shortest deep head. A question that needs more scans again.
-	parts, each := make([]scan, len(counters)*(1+len(d.wide))), p.roomFor(p.deepSlots(0, 0))
-	room := scratch[slotValue](len(parts) * each)
-	defer freeScratch(&room)
+	parts, depth := make([]scan, len(counters)*(1+len(d.wide))), p.deepSlots(0, 0)
 	for i := range parts {
-		parts[i].depth, parts[i].above = p.deepSlots(0, 0), room[i*each:][:0:each]
+		parts[i].depth, parts[i].above = depth, make([]slotValue, 0, depth+depth/2+1)
 	}
 	byCounter := slices.Collect(slices.Chunk(parts, 1+len(d.wide)))
 	for chunk := range p.chunks() {
@@ -207,22 +201,18 @@ func (k spanKey) scanShared(p *Snapshot) error {
 	}
 	for i, parts := range byCounter {
 		all.counter = counters[i]
-		shared := &sharedScan{position: all.positionOf(p), madeAt: p.store.uptime(), parts: map[string]*scan{"": parts[0].finish()}}
-		for i, f := range d.wide {
-			shared.parts[f.prefix] = parts[1+i].finish()
+		shared := &sharedScan{position: all.positionOf(p), madeAt: p.store.uptime(), parts: map[string]*scan{"": &parts[0]}}
+		for i := range parts {
+			parts[i].count()
+			if i > 0 {
+				shared.parts[d.wide[i-1].prefix] = &parts[i]
+			}
 		}
 		if err := p.write(func() { ts.sharing.scans[all.spanKey] = shared }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// finish returns a part that has had all its chunks, in memory of its own.
-func (sc *scan) finish() *scan {
-	sc.count()
-	sc.raiseFloor()
-	return &scan{floor: sc.floor, above: append([]slotValue(nil), sc.above...), summary: sc.summary}
 }
 
 // add takes the values of the slots that were last placed into their parts.
@@ -237,12 +227,16 @@ func (d *division) add(parts []scan, slots []uint32, c *spanColumn) {
 	}
 	for _, i := range large[:n] {
 		part := &parts[d.parts[i]]
-		part.above = append(part.above, slotValue{slots[i], c.values[i], c.fixed[i]})
+		if len(part.above) == cap(part.above) {
+			part.count()
+			part.raiseFloor()
+		}
+		if c.values[i] > part.floor {
+			part.list(slots[i], c.values[i], c.fixed[i])
+		}
 	}
 	for i := range parts {
-		if parts[i].endChunk() {
-			parts[i].raiseFloor()
-		}
+		parts[i].carrySum()
 	}
 }
 

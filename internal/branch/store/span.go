@@ -7,7 +7,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +38,7 @@ type span struct {
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.
-	known map[uint32]uint64
+	known knownAmounts
 }
 
 // value returns the value of a slot that has a counter and a fixed amount.
@@ -50,11 +49,10 @@ func (k spanKey) value(counter, fixed uint64) uint64 {
 	return counter - fixed
 }
 
-// bytes allows for the map's spare room.
 func (sp *span) bytes() int {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return 32 * len(sp.known)
+	return sp.known.bytes()
 }
 
 // inWindow turns the counters of some slots into their values in the window. The slots of a short read are remembered.
@@ -81,7 +79,7 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	var places []int
 	sp.mu.Lock()
 	for i, slot := range slots {
-		amount, found := sp.known[slot]
+		amount, found := sp.known.get(slot)
 		if !found {
 			unknown, places = append(unknown, slot), append(places, i)
 		}
@@ -94,11 +92,13 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	if sp.known == nil || len(sp.known)+len(unknown) > p.store.opts.limits.knownSlots {
-		sp.known = map[uint32]uint64{}
+	if sp.known.count+len(unknown) > p.store.opts.limits.knownSlots {
+		sp.known = knownAmounts{}
 	}
+	sp.known.makeRoom(len(unknown))
 	for i, place := range places {
-		fixed[place], sp.known[unknown[i]] = fetched[i], fetched[i]
+		fixed[place] = fetched[i]
+		sp.known.put(unknown[i], fetched[i])
 	}
 	return fixed, nil
 }
@@ -139,27 +139,25 @@ func (p *Snapshot) isWorthRemembering(slots int) bool {
 func (sp *span) remember(met []slotValue, room int) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	if len(sp.known)+len(met) > room/2 {
+	if sp.known.count+len(met) > room/2 {
 		return
 	}
-	if sp.known == nil {
-		sp.known = map[uint32]uint64{}
-	}
+	sp.known.makeRoom(len(met))
 	for _, it := range met {
-		sp.known[it.slot] = it.fixed
+		sp.known.put(it.slot, it.fixed())
 	}
 }
 
 func (sp *span) knownSlots() []uint32 {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return slices.AppendSeq(make([]uint32, 0, len(sp.known)), maps.Keys(sp.known))
+	return sp.known.slots()
 }
 
 func (sp *span) forgetKnown() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	sp.known = nil
+	sp.known = knownAmounts{}
 }
 
 // fetch returns the fixed amounts of some slots, which may repeat. It reads each of their chunks once.

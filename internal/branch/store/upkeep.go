@@ -246,7 +246,7 @@ func (s *Store) rehearse(was *tally, open func(*Snapshot) (*Table, error)) {
 		t.tally.mu.Lock()
 		t.tally.listed = max(t.tally.listed, listed) // or its scan may be too shallow
 		t.tally.mu.Unlock()
-		if sp := t.tally.span; sp.readsBaselines() && sp.bytes() < was.span.bytes() {
+		if sp := t.tally.span; sp.readsBaselines() && len(sp.knownSlots()) < len(was.span.knownSlots()) {
 			_, _ = sp.recall(p, was.span.knownSlots())
 		}
 	}
