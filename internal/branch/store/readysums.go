@@ -22,17 +22,19 @@ const (
 func (s *Store) warmSums() {
 	p := s.Pin()
 	defer p.Close()
-	for counter := range min(s.opts.limits.denseCounters, len(s.opts.Counters)) {
-		var t *tally
-		key := tallyKey{spanKey: spanKey{counter: counter, sinceSeq: p.keptSince()}, depth: eachDirectory}
-		_ = p.write(func() {
-			p.upkeep = true
-			if tr := s.tallies.ready.held; tr != nil && !tr.full() && tr.whole != nil && tr.whole.ready {
-				key.moved = p.useEdition(nil).movedAfter(key.sinceSeq)
-				t = s.tallies.hold(p, key, false)
+	var all []*tally
+	key := tallyKey{spanKey: spanKey{sinceSeq: p.keptSince()}, depth: eachDirectory}
+	_ = p.write(func() {
+		p.upkeep = true
+		if tr := s.tallies.ready.held; tr != nil && !tr.full() && tr.whole != nil && tr.whole.ready {
+			key.moved = p.useEdition(nil).movedAfter(key.sinceSeq)
+			for key.counter = range s.rows.Dense {
+				all = append(all, s.tallies.hold(p, key, false))
 			}
-		})
-		if t != nil && !t.wasScanned.Load() {
+		}
+	})
+	for _, t := range all {
+		if !t.wasScanned.Load() {
 			_, _ = t.summaryAt(p)
 		}
 	}
@@ -53,7 +55,7 @@ type knownGroups struct {
 }
 
 // readyGroups adds up the tally's groups from the ready sums. It returns nil if those cannot serve it, for any reason.
-// The caller holds t.mu, and has no turn to scan.
+// The caller has no turn to scan.
 func (t *tally) readyGroups(p *Snapshot) *knownGroups {
 	queried := t.keys.filter == item.Filter{Half: item.Queried}
 	if t.tree == nil || t.reach.matcher != nil || t.depth == eachDirectory || t.sieve != nil && !queried {

@@ -27,6 +27,11 @@ func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
 			t.Errorf("%+v took %d scans, not %d", sel, got, want)
 		}
 	}
+	before, p := s.scans(), s.Pin()
+	if got := must(p.Select(item.Selection{Prefix: "/", Depth: 3})).Value(testSecret.ID([]byte("/b/7/y/"))); got != 8 || s.scans() > before {
+		t.Errorf("a named group has %d, after %d scans", got, s.scans()-before)
+	}
+	p.Close()
 	c.Add(int64(2 * readySumsIdle / time.Second))
 	s.evict()
 	for key := range s.tallies.all {

@@ -36,6 +36,8 @@ type Table struct {
 	space *spaces.Table
 
 	loadOnce      sync.Once
+	knownOnce     sync.Once
+	known         *knownGroups
 	summaryOnce   sync.Once
 	summary       summary
 	hotLevelsOnce sync.Once
@@ -269,7 +271,7 @@ func (t *Table) hotValue(id item.ID) uint64 {
 		return 0
 	}
 	if number := t.group(id); number > 0 {
-		return t.summarize().groups.of(number)
+		return t.groupSums().of(number)
 	}
 	var g gathered
 	read := t.ok(t.snapshot.read(func() {
@@ -331,16 +333,17 @@ func (t *Table) keysAbove(threshold uint64) iter.Seq2[item.ID, uint64] {
 
 // eachValue calls f for some slots that are items, until it returns false.
 func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value uint64) bool) {
-	var g gathered
+	g := borrowGathered()
+	defer g.giveBack()
 	for part := range slices.Chunk(slots, t.gatherSlots()) {
 		g.empty()
 		for chunk := range slices.Chunk(part, rows.ReadSlots) {
 			t.Pace(len(chunk))
-			if !t.ok(t.snapshot.read(func() { t.gather(&g, chunk) })) {
+			if !t.ok(t.snapshot.read(func() { t.gather(g, chunk) })) {
 				return
 			}
 		}
-		if !t.inWindow(&g) {
+		if !t.inWindow(g) {
 			return
 		}
 		for i, slot := range g.slots {
@@ -359,6 +362,16 @@ type gathered struct {
 }
 
 func (g *gathered) empty() { g.slots, g.ids, g.values = g.slots[:0], g.ids[:0], g.values[:0] }
+
+// spareGathered keeps their arrays from one read to the next. They would be half of a dashboard's garbage.
+var spareGathered = sync.Pool{New: func() any { return new(gathered) }}
+
+func borrowGathered() *gathered { return spareGathered.Get().(*gathered) }
+
+func (g *gathered) giveBack() {
+	g.empty()
+	spareGathered.Put(g)
+}
 
 // gather adds the rows of some slots that are items. The caller holds Store.mu.
 func (t *Table) gather(g *gathered, slots []uint32) {

@@ -125,9 +125,9 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
-		for _, sp := range s.tallies.spans {
-			if sp.shared != nil && !sp.ended() {
-				needed[sp.counter] = min(needed[sp.counter], sp.shared.position)
+		for key, shared := range s.tallies.sharing.scans {
+			if !key.ended() {
+				needed[key.counter] = min(needed[key.counter], shared.position)
 			}
 		}
 		for counter, oldest := range s.undo.pins[0].changed {
@@ -246,7 +246,7 @@ func (s *Store) rehearse(was *tally, open func(*Snapshot) (*Table, error)) {
 		t.tally.mu.Lock()
 		t.tally.listed = max(t.tally.listed, listed) // or its scan may be too shallow
 		t.tally.mu.Unlock()
-		if sp := t.tally.span; sp.readsBaselines() && sp.bytes() < was.span.bytes() {
+		if sp := t.tally.span; sp.readsBaselines() && len(sp.knownSlots()) < len(was.span.knownSlots()) {
 			_, _ = sp.recall(p, was.span.knownSlots())
 		}
 	}
