@@ -60,7 +60,7 @@ func (a *asker) reportReadyTree() {
 	}))
 }
 
-// BenchmarkFirstGroups times each grouped question that the lab's analysts ask in ten minutes, and some by path, as if it were the first.
+// BenchmarkFirstGroups times each grouped question that the lab's analysts ask in an hour, and some by path, as if it were the first.
 // Run it as BenchmarkColdPoll, with -benchtime 1x.
 func BenchmarkFirstGroups(b *testing.B) {
 	const seed = 346482
@@ -69,7 +69,7 @@ func BenchmarkFirstGroups(b *testing.B) {
 	f.warm()
 	f.reportReadyTree()
 	mix, counters := operators.Reference, item.TrafficCounters()
-	mix.Duration, mix.Analysts, mix.First = 10*time.Minute, 40, 1
+	mix.Duration, mix.Analysts, mix.First = time.Hour, 40, 1
 	asks := operators.NewTeam(seed, f.workload.Prefixes(), []string{"any"}).Schedule(mix)
 	costs := map[string][]time.Duration{}
 	for b.Loop() {
@@ -90,11 +90,17 @@ func BenchmarkFirstGroups(b *testing.B) {
 				sel.Depth, name = item.ByPath, "path"
 			}
 			if sel.Filter != (item.Filter{}) {
-				name += "+filter"
+				name += fmt.Sprintf("+filter window=%t also=%t", q.Last > 0, also != 0)
 			} else {
 				name += fmt.Sprintf(" prefix=%t window=%t also=%t", q.Prefix != "", q.Last > 0, also != 0)
 			}
+			touched := f.rows.Touched
+			if q.Last >= time.Hour { // a busy branch does not know which slots so long a window has touched
+				name += ", long"
+				must(0, f.whileOpen(func() { f.rows.Touched = nil }))
+			}
 			costs[name] = append(costs[name], f.askFirst(b, name, sel, also))
+			must(0, f.whileOpen(func() { f.rows.Touched = touched }))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(costs)) {

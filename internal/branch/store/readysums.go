@@ -14,12 +14,16 @@ import (
 const (
 	// eachDirectory is the depth of those tallies. No question has it.
 	eachDirectory = 1 << 10
-	// They are dropped when upkeep has passed them over for readySumsIdle, as it does in a flood.
-	readySumsIdle = time.Minute
+	// Between two rounds of upkeep, a change for every slotsPerChange slots is a flood, if that is over leastFlood.
+	// Following it costs about as much as a scan, so the sums are dropped until it ends.
+	slotsPerChange, leastFlood = 4, 20_000
 )
 
 // warmSums scans the ready sums that are missing.
 func (s *Store) warmSums() {
+	if s.wasFlooded(warmEvery) && (!s.rest(loadingLook) || s.wasFlooded(loadingLook)) {
+		return
+	}
 	p := s.Pin()
 	defer p.Close()
 	var all []*tally
@@ -40,12 +44,40 @@ func (s *Store) warmSums() {
 	}
 }
 
+// floodedFor reports whether the changes since the last call of wasFlooded are a flood, if that was so long ago.
+// It also returns how many there have ever been. The caller holds s.mu.
+func (s *Store) floodedFor(d time.Duration) (flooded bool, changes uint64) {
+	for counter := range s.rows.Dense {
+		changes += s.changes[counter].end
+	}
+	most := max(s.rows.Slots()/slotsPerChange, leastFlood) / uint32(warmEvery/d)
+	return changes-s.tallies.ready.changes > uint64(most), changes
+}
+
+func (s *Store) wasFlooded(d time.Duration) (flooded bool) {
+	_ = s.whileOpen(func() { flooded, s.tallies.ready.changes = s.floodedFor(d) })
+	return flooded
+}
+
+// spareFlood drops the ready sums in a flood. The caller holds s.mu.
+func (s *Store) spareFlood() {
+	if flooded, _ := s.floodedFor(warmEvery); flooded {
+		s.tallies.dropSums(nil)
+	}
+}
+
+// dropSums drops the ready sums that nobody holds, but for those of one tree.
+func (ts *tallies) dropSums(but *tree) {
+	for _, t := range ts.all {
+		if t.depth == eachDirectory && t.tree != but && t.holders == 0 {
+			ts.drop(t)
+		}
+	}
+}
+
 // outlived reports whether a tally is to be dropped on account of its tree.
 func (ts *tallies) outlived(t *tally, now time.Duration) bool {
-	if t.depth == eachDirectory && (t.tree != ts.ready.held || now-t.usedAt > readySumsIdle) {
-		return true
-	}
-	return t.tree != nil && t.tree.expired(now)
+	return t.tree != nil && t.tree.expired(now) || t.depth == eachDirectory && t.tree != ts.ready.held
 }
 
 // knownGroups are a tally's groups at a snapshot. If onlyGroups is set, all its other slots are 0.

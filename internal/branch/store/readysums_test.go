@@ -3,14 +3,13 @@ package store
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/fernway/treetop/internal/core/item"
 )
 
 func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
 	t.Parallel()
-	s, c := readyStore(t)
+	s, _ := readyStore(t)
 	s.sendNumbered("/a/%d/x", 0, 100)
 	s.warmTree()
 	s.sendNumbered("/b/%d/y/z?v=1", 0, 50)
@@ -32,11 +31,13 @@ func TestReadySumsSpareAScanUnlessKeysHaveTooFewSlashes(t *testing.T) {
 		t.Errorf("a named group has %d, after %d scans", got, s.scans()-before)
 	}
 	p.Close()
-	c.Add(int64(2 * readySumsIdle / time.Second))
+	for range leastFlood/100 + 1 {
+		s.sendNumbered("/a/%d/x", 0, 100)
+	}
 	s.evict()
 	for key := range s.tallies.all {
 		if key.depth == eachDirectory {
-			t.Error("sums that upkeep has passed over are kept")
+			t.Error("sums are kept in a flood")
 		}
 	}
 }

@@ -51,6 +51,8 @@ type readyTree struct {
 	// next is the extent to read until nextUntil. After that it is the full one.
 	next                extent
 	nextUntil, notUntil time.Duration
+	// changes is how many had been logged when upkeep last looked for a flood.
+	changes uint64
 }
 
 // cut returns the text of the deepest directory that a key has in the extent. That of a path ends in the question mark.
@@ -100,15 +102,10 @@ func (ts *tallies) holdReady(tr *tree) {
 	}
 	was := ts.ready.held
 	ts.ready.held = tr
-	if was == nil {
-		return
+	if was != nil {
+		ts.dropSums(tr)
+		ts.releaseTree(was)
 	}
-	for _, t := range ts.all {
-		if t.depth == eachDirectory && t.tree != tr && t.holders == 0 {
-			ts.drop(t)
-		}
-	}
-	ts.releaseTree(was)
 }
 
 // leavesReadyRoom reports whether upkeep may hold a tree. It gives way to questions that need large ones.

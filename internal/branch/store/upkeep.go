@@ -83,6 +83,7 @@ func (s *Store) askForUpkeep(updates int) {
 func (s *Store) evict() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.spareFlood()
 	s.tallies.evict(&s.opts.limits, s.uptime())
 }
 
