@@ -18,7 +18,7 @@ import (
 
 const (
 	// timeSlice is how long the work may go on without a look at the network, which costs about 10 µs.
-	timeSlice = 250 * time.Microsecond
+	timeSlice = 500 * time.Microsecond
 	// backgroundRest leaves nearly all of the core to a higher rank, and starves no lower one.
 	backgroundRest = 2 * time.Millisecond
 )

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -458,8 +459,12 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 
 // load is value for many slots. The caller holds store.mu.
 func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
-	p.store.rows.Load(slots, counter, values)
 	generations := p.store.undo.generation - p.generation
+	if generations == 0 {
+		p.store.rows.Load(slots, counter, rows.ValueMask, values)
+		return
+	}
+	p.store.rows.Load(slots, counter, math.MaxUint64, values)
 	for i, stamped := range values[:len(slots)] {
 		if p.mayHaveChanged(stamped, generations) {
 			stamped = p.value(slots[i], counter)

@@ -109,9 +109,8 @@ func (k spanKey) fetchChanged(p *Snapshot, slots []uint32) ([]uint64, error) {
 	fixed, done := make([]uint64, len(slots)), 0
 	changed, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
 	err := p.inChunks(slots, func(chunk []uint32) {
-		p.store.rows.Load(chunk, k.counter, fixed[done:])
+		p.store.rows.Load(chunk, k.counter, rows.ValueMask, fixed[done:])
 		for _, slot := range chunk {
-			fixed[done] &= rows.ValueMask
 			if fixed[done] > 0 && p.store.rows.Touched.Has(k.sinceSeq, slot) {
 				changed, places = append(changed, slot), append(places, int32(done))
 			} else if k.ended() {

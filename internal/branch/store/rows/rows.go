@@ -171,19 +171,19 @@ func (r *Rows) Present(chunk, counter int) SlotSet {
 	return SlotSet(r.Sparse[counter-r.Dense].Present(uint32(chunk * ChunkSlots)))
 }
 
-// Load reads a counter of some slots, stamps and all. Scattered rows are mostly
+// Load reads the bits of a mask from a counter of some slots. Scattered rows are mostly
 // a wait for memory, and a loop this short waits for dozens at once.
-func (r *Rows) Load(slots []uint32, counter int, values []uint64) {
+func (r *Rows) Load(slots []uint32, counter int, mask uint64, values []uint64) {
 	values = values[:len(slots)]
 	if counter >= r.Dense {
 		for i, slot := range slots {
-			values[i] = r.Stamped(slot, counter)
+			values[i] = r.Stamped(slot, counter) & mask
 		}
 		return
 	}
 	words, width := r.Words[2+counter:], 2+r.Dense
 	for i, slot := range slots {
-		values[i] = words[int(slot)*width]
+		values[i] = words[int(slot)*width] & mask
 	}
 }
 
