@@ -12,6 +12,9 @@ import (
 
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
+	if t.tree != nil {
+		return t.scanGroups(p)
+	}
 	defer p.takeScanTurn()()
 	return t.scanAlone(p)
 }
@@ -35,26 +38,34 @@ func (t *tally) scanUnless(p *Snapshot, stop func() bool) error {
 	}
 	defer r.close()
 
-	sc := &scan{depth: p.deepSlots(0, t.listed)}
-	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
+	sc, room := t.newScan(p)
 	defer freeScratch(&room)
-	sc.above = room[:0]
 	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil || 2*chunk < p.chunks() && stop() {
 			return err
 		}
-		sc.addGrouped(r)
-		sc.add(r)
-		if sc.endChunk() {
-			// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
-			items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
-			sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
-			sc.raiseFloor()
-		}
+		sc.add(r.slots, &r.spanColumn)
+		t.endChunk(p, sc, chunk)
 	}
 	sc.count()
 	t.take(p, sc, t.positionOf(p))
 	return nil
+}
+
+// newScan returns an empty scan for the tally, and the room of its list, which is scratch.
+func (t *tally) newScan(p *Snapshot) (*scan, []slotValue) {
+	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
+	return &scan{depth: p.deepSlots(0, t.listed), above: room[:0]}, room
+}
+
+// endChunk raises the floor of the tally's scan, if that is due.
+func (t *tally) endChunk(p *Snapshot, sc *scan, chunk int) {
+	if sc.endChunk() {
+		// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
+		items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
+		sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
+		sc.raiseFloor()
+	}
 }
 
 // roomFor returns how many values a scan of some depth may hold at once.
@@ -145,6 +156,7 @@ func (r *chunkReader) read(chunk int) (err error) {
 			set[i] &= present[i] & touched[i] & t.sieve.word(at)
 		}
 		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
+		r.grouping.skip(first, set[:blocksFor(int(end-first), 64)])
 		r.slots = set.Append(r.slots[:0], first, end)
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
@@ -212,38 +224,17 @@ func (sc *scan) list(slot uint32, value, fixed uint64) {
 	sc.above = append(sc.above, newSlotValue(slot, bucketLevels[bucketOf(value)], fixed))
 }
 
-// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
-func (sc *scan) addGrouped(r *chunkReader) {
-	if len(r.groups) == 0 {
-		return
-	}
-	if sc.summary.groups == nil && r.tally.keys.prefix == "" {
-		sc.summary.groups = make(groupSums, 0, r.grouping.last) // growing would leave copies
-	}
-	sc.summary.groups.cover(slices.Max(r.groups))
-	left, sums := 0, sc.summary.groups
-	for i, group := range r.groups {
-		if group > 0 {
-			sums.add(group, r.values[i])
-		} else {
-			r.slots[left], r.values[left], r.fixed[left] = r.slots[i], r.values[i], r.fixed[i]
-			left++
-		}
-	}
-	r.slots = r.slots[:left]
-}
-
 // add takes in the values of one chunk.
-func (sc *scan) add(r *chunkReader) {
+func (sc *scan) add(slots []uint32, c *spanColumn) {
 	var large places
 	sum, floor, n := uint64(0), sc.floor, uint64(0)
-	for i, v := range r.values[:len(r.slots)] {
+	for i, v := range c.values[:len(slots)] {
 		sc.buckets[i&3][bucketOf(v)]++
 		sum += v
 		large[n%rows.ChunkSlots], n = uint16(i), n+(floor-v)>>63
 	}
 	for _, i := range large[:n] {
-		sc.list(r.slots[i], r.values[i], r.fixed[i])
+		sc.list(slots[i], c.values[i], c.fixed[i])
 	}
 	sc.sum = sum
 }

@@ -36,6 +36,8 @@ type Table struct {
 	space *spaces.Table
 
 	loadOnce      sync.Once
+	knownOnce     sync.Once
+	known         *knownGroups
 	summaryOnce   sync.Once
 	summary       summary
 	hotLevelsOnce sync.Once
@@ -269,7 +271,7 @@ func (t *Table) hotValue(id item.ID) uint64 {
 		return 0
 	}
 	if number := t.group(id); number > 0 {
-		return t.summarize().groups.of(number)
+		return t.groupSums().of(number)
 	}
 	var g gathered
 	read := t.ok(t.snapshot.read(func() {
