@@ -164,6 +164,39 @@ func TestTheSelectionsOfAWindowShareOnePassOverItsBaseline(t *testing.T) {
 	})
 }
 
+func TestAKeyWithoutTrafficInAWindowNeedsNoBaseline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindowed(t)
+		w.clock.Add(step)
+		since := w.clock.Load() / step * step
+		w.send([]line{one("/1", 7)})
+		w.clock.Add(step)
+		w.send([]line{one("/2", 9)})
+		settle(w.Store)
+		open, ended := item.Selection{Since: since}, item.Selection{Since: since, Until: since + step}
+		check := func(sel item.Selection, key string, want uint64, reads bool) {
+			t.Helper()
+			synctest.Wait()
+			w.reads.Store(0)
+			p := w.Pin()
+			defer p.Close()
+			if got := must(p.Select(sel)).Value(testSecret.ID([]byte(key))); got != want || w.reads.Load() > 0 != reads {
+				t.Errorf("%s has %d in %+v after %d reads, want %d", key, got, sel, w.reads.Load(), want)
+			}
+		}
+		check(open, "/1", 7, true)
+		check(open, "/2", 9, true)
+		check(ended, "/1", 7, true)
+		check(ended, "/2", 0, true)
+		check(item.Selection{Since: since, Counter: 1}, "/none", 0, false)
+		check(open, "/3", 0, false)
+		check(ended, "/3", 0, false)
+		w.send([]line{one("/3", 5)})
+		check(open, "/3", 5, false)
+		check(ended, "/3", 0, false)
+	})
+}
+
 func TestAWindowIsKeptUpToDateUntilItIsIdle(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

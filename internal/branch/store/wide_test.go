@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +43,7 @@ func wideOptions(fs vfs.FS, c *clock) Options {
 	opts := testOptions(fs, c)
 	opts.limits.wideDirectories, opts.limits.codes, opts.limits.tallies, opts.limits.changes = 5, 8, 100, 1<<13
 	opts.limits.knownSlots = 1 << 13 // so that scans are remembered
+	opts.limits.denseCounters = item.ReadyCounters
 	return opts
 }
 
@@ -107,14 +110,14 @@ func (m *model) checkLargest(t *testing.T, p *Snapshot, sel item.Selection) {
 func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 	t.Parallel()
 	s, m, c, rng := wideStore(t, vfs.NewMem())
-	scansFor := func(since int64, prefixes ...string) float64 {
+	scansFor := func(counter int, since int64, prefixes ...string) float64 {
 		before := testutil.ToFloat64(s.metrics.scans)
 		for _, prefix := range prefixes {
 			lines := nestedLines(rng, 5, 0, 21_000)
 			mustSend(t, s, "", 0, lines...)
 			m.add(c.Load(), lines)
 			p := s.Pin()
-			m.checkLargest(t, p, item.Selection{Counter: 1, Prefix: prefix, Since: since})
+			m.checkLargest(t, p, item.Selection{Counter: counter, Prefix: prefix, Since: since})
 			p.Close()
 		}
 		return testutil.ToFloat64(s.metrics.scans) - before
@@ -124,11 +127,12 @@ func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 		what        string
 		scans, want float64
 	}{
-		{"all time", scansFor(0, wideOfNested...), 0},
-		{"a window", scansFor(last, wideOfNested...), 2},
-		{"all keys in that window", scansFor(last, ""), 0},
-		{"a window whose first panel has all keys", scansFor(last-step, append([]string{""}, wideOfNested...)...), 1},
-		{"a narrow prefix", scansFor(last, "/a/x/1"), 1},
+		{"all time", scansFor(1, 0, wideOfNested...), 0},
+		{"a window", scansFor(1, last, wideOfNested...), 2},
+		{"all keys in that window", scansFor(1, last, ""), 0},
+		{"a window whose first panel has all keys", scansFor(1, last-step, append([]string{""}, wideOfNested...)...), 1},
+		{"the other counter in those windows", scansFor(0, last, wideOfNested...) + scansFor(0, last-step, "", "/b/"), 0},
+		{"a narrow prefix", scansFor(1, last, "/a/x/1"), 1},
 	} {
 		if c.scans != c.want {
 			t.Errorf("%s took %v scans, want %v", c.what, c.scans, c.want)
@@ -162,6 +166,9 @@ func TestSharedScansAgainstModel(t *testing.T) {
 				opts.MemoryKeys = 400
 			case 3: // several chunks, and parts that outgrow their heads
 				keys, size, polls, opts.limits.headSlots = 20_000, 3000, 6, 4000
+			}
+			if run%5 == 2 { // the second counter has scans of its own
+				opts.limits.denseCounters = 1
 			}
 			s, shared := mustOpen(t, opts), map[*sharedScan]bool{}
 			noteShared := func() {
@@ -208,6 +215,9 @@ func TestSharedScansAgainstModel(t *testing.T) {
 							if rng.IntN(4) > 0 {
 								sel.Filter, sel.Depth = item.Filter{}, 0
 							}
+							if rng.IntN(3) == 0 {
+								sel.Counter = rng.IntN(2)
+							}
 							sel.Prefix = pick(rng, pick(rng, wideOfNested, wideOfNested, otherPrefixes, []string{""})...)
 							var p *Snapshot
 							pin := pick(rng, pins...)
@@ -239,34 +249,18 @@ func TestCodesMayChangeDuringASharedScan(t *testing.T) {
 	for name, prefixes := range map[string][]string{"given": {"/a/x/1", "/a/1"}, "taken from wide directories": otherPrefixes} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var onRead func()
-			var mu sync.Mutex
-			s, m, c, _ := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-				mu.Lock()
-				do := onRead
-				if do != nil && op.Kind == errorfs.OpFileReadAt && calledFrom("(*chunkReader).read") {
-					onRead = nil
-				} else {
-					do = nil
-				}
-				mu.Unlock()
-				if do != nil {
-					do()
-				}
-				return nil
-			})))
+			fs, duringScan := interruptedFS()
+			s, m, c, _ := wideStore(t, fs)
 			c.Add(1)
 			p, recoded := s.Pin(), false
 			defer p.Close()
-			mu.Lock()
-			onRead = func() {
+			duringScan(func() {
 				for _, prefix := range prefixes {
 					table := must(p.Select(item.Selection{Prefix: prefix}))
 					recoded = table.ready()
 					table.Close()
 				}
-			}
-			mu.Unlock()
+			})
 			for _, prefix := range append([]string{""}, wideOfNested...) {
 				m.checkLargest(t, p, item.Selection{Prefix: prefix, Since: c.Load() / step * step})
 			}
@@ -274,6 +268,47 @@ func TestCodesMayChangeDuringASharedScan(t *testing.T) {
 				t.Error("no prefix was loaded during the scan")
 			}
 		})
+	}
+}
+
+// interruptedFS returns a file system, and a function that leaves some work for the next time that a scan reads a file.
+func interruptedFS() (vfs.FS, func(func())) {
+	var pending atomic.Pointer[func()]
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if pending.Load() != nil && op.Kind == errorfs.OpFileReadAt && calledFrom("(*chunkReader).read") {
+			if do := pending.Swap(nil); do != nil {
+				(*do)()
+			}
+		}
+		return nil
+	})), func(do func()) { pending.Store(&do) }
+}
+
+func TestALoneScanGivesWayToASharedOneWhenAnotherPanelComes(t *testing.T) {
+	t.Parallel()
+	fs, duringScan := interruptedFS()
+	s, m, c, _ := wideStore(t, fs)
+	p, since := s.Pin(), c.Load()/step*step
+	defer p.Close()
+	var other sync.WaitGroup
+	duringScan(func() {
+		other.Go(func() { m.checkLargest(t, p, item.Selection{Counter: 1, Prefix: "/b/", Since: since}) })
+		for joined := false; !joined; runtime.Gosched() {
+			must(0, p.read(func() {
+				for _, d := range s.tallies.sharing.windows {
+					joined = d.tallies.Load() > 1
+				}
+			}))
+		}
+	})
+	var scansByFirst int
+	first := must(p.Select(item.Selection{Prefix: "/a/", Since: since}))
+	first.Histogram()
+	must(0, p.read(func() { scansByFirst = len(s.tallies.sharing.scans) }))
+	m.checkLargest(t, p, item.Selection{Prefix: "/a/", Since: since})
+	other.Wait()
+	if scansByFirst != 2 {
+		t.Errorf("the first panel left %d shared scans, want one for each counter", scansByFirst)
 	}
 }
 

@@ -36,17 +36,26 @@ func (t touched) Add(slot uint32) {
 	}
 }
 
+// after returns the stretches that have all the changes after a seq, or none if some are not known.
+func (t touched) after(seq uint64) touched {
+	if len(t) == 0 || seq < t[0].seq {
+		return nil
+	}
+	for len(t) > 1 && t[1].seq <= seq {
+		t = t[1:]
+	}
+	return t
+}
+
 // Since returns those of a chunk's slots that may have changed after a seq.
 func (t touched) Since(seq uint64, chunk int) (set SlotSet) {
-	if len(t) == 0 || seq < t[0].seq {
+	stretches := t.after(seq)
+	if stretches == nil {
 		return AllSlots
 	}
-	for _, stretch := range slices.Backward(t) {
+	for _, stretch := range stretches {
 		for i, word := range (*SlotSet)(stretch.slots[chunk*len(set):]) {
 			set[i] |= word
-		}
-		if stretch.seq <= seq {
-			break
 		}
 	}
 	return set
@@ -54,17 +63,11 @@ func (t touched) Since(seq uint64, chunk int) (set SlotSet) {
 
 // Has reports whether a slot may have changed after a seq.
 func (t touched) Has(seq uint64, slot uint32) bool {
-	if len(t) == 0 || seq < t[0].seq {
-		return true
-	}
-	var word uint64
-	for _, stretch := range slices.Backward(t) {
+	stretches, word := t.after(seq), uint64(0)
+	for _, stretch := range stretches {
 		word |= stretch.slots[slot/64]
-		if stretch.seq <= seq {
-			break
-		}
 	}
-	return word>>(slot%64)&1 == 1
+	return stretches == nil || word>>(slot%64)&1 == 1
 }
 
 func (t *touched) free() {
