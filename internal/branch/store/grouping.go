@@ -3,9 +3,11 @@ package store
 // How a scan finds its slots' groups, and adds their values up.
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -93,25 +95,114 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 	return groups
 }
 
-// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
-func (sc *scan) addGrouped(r *chunkReader) {
-	if len(r.groups) == 0 {
-		return
+// scanGroups is scan for a tally with a depth. It reads no slot of the groups that the ready sums give.
+func (t *tally) scanGroups(p *Snapshot) error {
+	known := t.readyGroups(p)
+	if known != nil && known.onlyGroups {
+		t.take(p, &scan{summary: summary{groups: known.sums}}, t.positionOf(p))
+		return nil
 	}
+	defer p.takeScanTurn()()
+	p.store.metrics.scans.Inc()
+	r, err := t.openChunks(p)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	all := []*tally{t}
+	if known == nil {
+		all = append(all, t.lockCompanions(p)...)
+	}
+	scans := make([]*scan, len(all))
+	for i, other := range all {
+		var room []slotValue
+		scans[i], room = other.newScan(p)
+		defer freeScratch(&room)
+		if other != t {
+			defer other.unlock()
+			err = cmp.Or(err, r.addColumn(new(spanColumn), other.counter))
+		}
+	}
+	if known != nil {
+		scans[0].summary.groups, r.grouping.skips = known.sums, true
+	}
+	var alone places
+	for chunk := 0; chunk < p.chunks() && err == nil; chunk++ {
+		err = r.read(chunk)
+		if err != nil {
+			break
+		}
+		if len(r.groups) > 0 {
+			for i, sc := range scans {
+				sc.addGrouped(r, r.columns[i])
+			}
+			r.leaveUngrouped(&alone)
+		}
+		for i, sc := range scans {
+			sc.add(r.slots, r.columns[i])
+			all[i].endChunk(p, sc, chunk)
+		}
+	}
+	for i := 0; i < len(all) && err == nil; i++ {
+		scans[i].count()
+		all[i].take(p, scans[i], all[i].positionOf(p))
+	}
+	return err
+}
+
+// lockCompanions returns the idle tallies that a snapshot holds, have had no scan, and differ from this one only in their counter.
+// A question's other counters need their groups too, and the rows that one scan fetches have them all.
+func (t *tally) lockCompanions(p *Snapshot) (companions []*tally) {
+	_ = p.read(func() { // the scan meets any failure
+		if dense := p.store.rows.Dense; t.counter < dense && !t.ended() {
+			companions = slices.DeleteFunc(slices.Clone(p.held), func(other *tally) bool {
+				key := other.tallyKey
+				key.counter = t.counter
+				return key != t.tallyKey || other.counter >= dense || !other.reach.ready
+			})
+		}
+	})
+	return slices.DeleteFunc(companions, func(other *tally) bool {
+		if !other.mu.TryLock() { // as for this tally, and for one that is listed twice
+			return true
+		}
+		scanned := other.scanned()
+		if scanned {
+			other.unlock()
+		}
+		return scanned
+	})
+}
+
+// addGrouped adds the values of a chunk's slots that are in groups to those.
+func (sc *scan) addGrouped(r *chunkReader, c *spanColumn) {
 	if last := r.grouping.last; int(last) > len(sc.summary.groups) {
 		if r.tally.keys.prefix != "" && isLarge[uint64](int(last)) { // its groups may be few of those
 			last = slices.Max(r.groups)
 		}
 		sc.summary.groups.cover(last)
 	}
-	left, sums, values := 0, sc.summary.groups, r.values[:len(r.groups)]
+	sums, values := sc.summary.groups, c.values[:len(r.groups)]
 	for i, group := range r.groups {
 		if group > 0 {
 			sums.add(group, values[i])
-		} else {
-			r.slots[left], values[left], r.fixed[left] = r.slots[i], values[i], r.fixed[i]
-			left++
 		}
 	}
-	r.slots = r.slots[:left]
+}
+
+// leaveUngrouped leaves in the reader the slots that are in no group.
+func (r *chunkReader) leaveUngrouped(alone *places) {
+	n := uint64(0)
+	for i, group := range r.groups {
+		alone[n%rows.ChunkSlots], n = uint16(i), n+(uint64(group)-1)>>63
+	}
+	for to, i := range alone[:n] {
+		r.slots[to] = r.slots[i]
+	}
+	r.slots = r.slots[:n]
+	for _, c := range r.columns {
+		for to, i := range alone[:n] {
+			c.values[to], c.fixed[to] = c.values[i], c.fixed[i]
+		}
+	}
 }

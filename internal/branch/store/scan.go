@@ -2,6 +2,8 @@ package store
 
 import (
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
@@ -10,13 +12,11 @@ import (
 
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
-	known := t.readyGroups(p)
-	if known != nil && known.onlyGroups {
-		t.take(p, &scan{summary: summary{groups: known.sums}}, t.positionOf(p))
-		return nil
+	if t.tree != nil {
+		return t.scanGroups(p)
 	}
 	defer p.takeScanTurn()()
-	return t.scanBeside(p, known)
+	return t.scanAlone(p)
 }
 
 func (p *Snapshot) takeScanTurn() (release func()) {
@@ -27,10 +27,10 @@ func (p *Snapshot) takeScanTurn() (release func()) {
 	return p.store.scanTurn.Unlock
 }
 
-func (t *tally) scanAlone(p *Snapshot) error { return t.scanBeside(p, nil) }
+func (t *tally) scanAlone(p *Snapshot) error { return t.scanUnless(p, func() bool { return false }) }
 
-// scanBeside reads no slot of the groups that are known, if any are.
-func (t *tally) scanBeside(p *Snapshot, known *knownGroups) error {
+// scanUnless leaves the tally as it was if it is told to stop in the first half.
+func (t *tally) scanUnless(p *Snapshot, stop func() bool) error {
 	p.store.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
@@ -38,29 +38,34 @@ func (t *tally) scanBeside(p *Snapshot, known *knownGroups) error {
 	}
 	defer r.close()
 
-	sc := &scan{depth: p.deepSlots(0, t.listed)}
-	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
+	sc, room := t.newScan(p)
 	defer freeScratch(&room)
-	sc.above = room[:0]
-	if known != nil {
-		sc.summary.groups, r.grouping.skips = known.sums, true
-	}
 	for chunk := range p.chunks() {
-		if err := r.read(chunk); err != nil {
+		if err := r.read(chunk); err != nil || 2*chunk < p.chunks() && stop() {
 			return err
 		}
-		sc.addGrouped(r)
-		sc.add(r)
-		if sc.endChunk() {
-			// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
-			items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
-			sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
-			sc.raiseFloor()
-		}
+		sc.add(r.slots, &r.spanColumn)
+		t.endChunk(p, sc, chunk)
 	}
 	sc.count()
 	t.take(p, sc, t.positionOf(p))
 	return nil
+}
+
+// newScan returns an empty scan for the tally, and the room of its list, which is scratch.
+func (t *tally) newScan(p *Snapshot) (*scan, []slotValue) {
+	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
+	return &scan{depth: p.deepSlots(0, t.listed), above: room[:0]}, room
+}
+
+// endChunk raises the floor of the tally's scan, if that is due.
+func (t *tally) endChunk(p *Snapshot, sc *scan, chunk int) {
+	if sc.endChunk() {
+		// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
+		items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
+		sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
+		sc.raiseFloor()
+	}
 }
 
 // roomFor returns how many values a scan of some depth may hold at once.
@@ -85,23 +90,40 @@ func (t *tally) take(p *Snapshot, sc *scan, position uint64) {
 
 // A chunkReader reads a tally's values at a snapshot, fastest in the order of the chunks.
 type chunkReader struct {
-	tally     *tally
-	snapshot  *Snapshot
-	baselines *spanReader
-	grouping  *grouping
-	division  *division
-	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
+	tally    *tally
+	snapshot *Snapshot
+	grouping *grouping
+	division *division
+	// Of the last chunk: the selected slots, less some that have no value, and their groups if the tally has any.
 	slots, groups []uint32
+	// columns has the tally's own, and then any others. There are others only if all are dense, and the window is open.
+	columns []*spanColumn
+	spanColumn
+}
+
+// A spanColumn has a span's values and fixed amounts for a chunkReader's slots.
+type spanColumn struct {
+	baselines     *spanReader
 	values, fixed disk.Column
 }
 
+// addColumn makes the reader fill a column with a counter.
+func (r *chunkReader) addColumn(c *spanColumn, counter int) (err error) {
+	key := r.tally.spanKey
+	key.counter = counter
+	c.baselines, err = key.open(r.snapshot)
+	if err == nil {
+		c.baselines.readAhead()
+		r.columns = append(r.columns, c)
+	}
+	return err
+}
+
 func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
-	baselines, err := t.open(p)
-	if err != nil {
+	r := &chunkReader{tally: t, snapshot: p}
+	if err := r.addColumn(&r.spanColumn, t.counter); err != nil {
 		return nil, err
 	}
-	baselines.readAhead()
-	r := &chunkReader{tally: t, snapshot: p, baselines: baselines}
 	if t.tree != nil {
 		r.grouping = t.tree.grouping(t.reach)
 	}
@@ -109,7 +131,9 @@ func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
 }
 
 func (r *chunkReader) close() {
-	r.baselines.close()
+	for _, c := range r.columns {
+		c.baselines.close()
+	}
 	if r.grouping != nil {
 		free(&r.grouping.groups)
 	}
@@ -141,14 +165,29 @@ func (r *chunkReader) read(chunk int) (err error) {
 			r.division.place(r.slots)
 		}
 		if !t.ended() {
-			p.load(r.slots, t.counter, r.values[:])
+			for _, c := range r.columns {
+				p.load(r.slots, c.baselines.counter, c.values[:])
+			}
 		}
 	})
-	if err == nil && len(r.slots) > 0 && t.readsBaselines() {
-		err = r.baselines.read(r.slots, r.fixed[:])
-		for i := range r.slots {
-			r.values[i] = t.value(r.values[i], r.fixed[i])
+	for _, c := range r.columns {
+		if err == nil && len(r.slots) > 0 && t.readsBaselines() {
+			err = c.inWindow(r.slots)
 		}
+	}
+	return err
+}
+
+// inWindow turns the counters of some slots into their values in the window.
+func (c *spanColumn) inWindow(slots []uint32) error {
+	values, fixed := c.values[:len(slots)], c.fixed[:len(slots)]
+	err := c.baselines.read(slots, fixed)
+	if c.baselines.ended() {
+		copy(values, fixed)
+		return err
+	}
+	for i, amount := range fixed {
+		values[i] -= amount
 	}
 	return err
 }
@@ -165,32 +204,58 @@ type scan struct {
 	buckets [4][256]uint32
 }
 
+// A slotValue has a slot, the level of its value and its fixed amount. Floors are the ceilings of levels, so a list needs no more.
+// A shared scan lists a third of a million, and takes longer to move their bytes than to find them.
 type slotValue struct {
-	slot         uint32
-	value, fixed uint64
+	slot      uint32
+	low, high uint32 // the amount, under the level
+}
+
+func newSlotValue(slot uint32, level item.Level, fixed uint64) slotValue {
+	return slotValue{slot, uint32(fixed), uint32(level)<<24 | uint32(fixed>>32)}
+}
+
+func (it slotValue) level() item.Level { return item.Level(it.high >> 24) }
+
+func (it slotValue) fixed() uint64 { return uint64(it.high&(1<<24-1))<<32 | uint64(it.low) }
+
+// list adds a slot whose value is above the floor.
+func (sc *scan) list(slot uint32, value, fixed uint64) {
+	sc.above = append(sc.above, newSlotValue(slot, bucketLevels[bucketOf(value)], fixed))
 }
 
 // add takes in the values of one chunk.
-func (sc *scan) add(r *chunkReader) {
-	sum, floor := uint64(0), sc.floor
-	for i, v := range r.values[:len(r.slots)] {
-		sc.buckets[i%4][bucketOf(v)]++
+func (sc *scan) add(slots []uint32, c *spanColumn) {
+	var large places
+	sum, floor, n := uint64(0), sc.floor, uint64(0)
+	for i, v := range c.values[:len(slots)] {
+		sc.buckets[i&3][bucketOf(v)]++
 		sum += v
-		if v > floor {
-			sc.above = append(sc.above, slotValue{r.slots[i], v, r.fixed[i]})
-		}
+		large[n%rows.ChunkSlots], n = uint16(i), n+(floor-v)>>63
+	}
+	for _, i := range large[:n] {
+		sc.list(slots[i], c.values[i], c.fixed[i])
 	}
 	sc.sum = sum
 }
 
+// places are some among a chunkReader's slots. Noting those of the large values first takes no branch, and none could be foreseen.
+type places [rows.ChunkSlots]uint16
+
 // endChunk reports whether the floor is due to be raised. If so, it has counted the buckets.
 func (sc *scan) endChunk() (due bool) {
-	sc.summary.addToSum(sc.sum)
-	sc.sum, due = 0, len(sc.above) > sc.depth+sc.depth/2
+	sc.carrySum()
+	due = len(sc.above) > sc.depth+sc.depth/2
 	if due {
 		sc.count()
 	}
 	return due
+}
+
+// carrySum moves a chunk's sum to the summary.
+func (sc *scan) carrySum() {
+	sc.summary.addToSum(sc.sum)
+	sc.sum = 0
 }
 
 // count moves the buckets to the summary.
@@ -213,17 +278,18 @@ func (sc *scan) head() *tallyHead {
 
 func (sc *scan) raiseFloor() {
 	sc.floor = max(sc.floor, sc.summary.levels.Leaving(sc.depth, 0).Ceiling())
-	sc.above = keepAbove(sc.above, sc.floor)
+	sc.above = appendAbove(sc.above[:0], sc.above, sc.floor)
 }
 
-// keepAbove leaves the values that are above a floor. It has no branch on them, since none could be foreseen.
-func keepAbove(values []slotValue, floor uint64) []slotValue {
-	n := 0
+// appendAbove appends those of some values that are above a floor, perhaps in their own place. It has no branch on them, since none could be foreseen.
+func appendAbove(list, values []slotValue, floor uint64) []slotValue {
+	n, level := uint(len(list)), uint(item.LevelOf(floor))
+	list = slices.Grow(list, len(values))[:len(list)+len(values)]
 	for _, it := range values {
-		values[n] = it
-		n += int((floor - it.value) >> 63)
+		list[n] = it
+		n += (level - uint(it.level())) >> (bits.UintSize - 1)
 	}
-	return values[:n]
+	return list[:n]
 }
 
 // bucketOf rounds a value up to three significant bits as item.LevelOf does, but in a third of the
