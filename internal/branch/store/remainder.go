@@ -20,15 +20,20 @@ func (t *tally) takeRemainder(p *Snapshot) {
 	whole, key := &Table{snapshot: p}, t.tallyKey
 	key.keys.filter = item.Filter{}
 	_ = p.write(func() { // the scan meets any failure
-		if found := p.store.tallies.all[key]; found != nil && found.wasScanned.Load() {
-			whole.tally, p.held = found, append(p.held, found)
-			found.holders++
+		ts := &p.store.tallies
+		scanned := func(key tallyKey) bool { return ts.all[key] != nil && ts.all[key].wasScanned.Load() }
+		// The groups of all keys take next to no scan if there are ready sums (readysums.go).
+		if scanned(key) || key.keys.prefix == "" && scanned(tallyKey{spanKey: t.spanKey, depth: eachDirectory, tree: t.tree}) {
+			whole.tally = ts.hold(p, key, false)
 		}
 	})
 	if whole.tally == nil {
 		return
 	}
 	defer whole.Close()
+	if whole.tally.tallyKey != key { // it has been given a newer tree
+		return
+	}
 	dropped := t.droppedFrom(p, whole.tally)
 	if dropped == nil {
 		return
