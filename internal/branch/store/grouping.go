@@ -158,7 +158,7 @@ func (t *tally) lockCompanions(p *Snapshot) (companions []*tally) {
 			companions = slices.DeleteFunc(slices.Clone(p.held), func(other *tally) bool {
 				key := other.tallyKey
 				key.counter = t.counter
-				return key != t.tallyKey || other.counter >= dense || !other.reach.ready
+				return key != t.tallyKey || other.sieve != t.sieve || other.counter >= dense || !other.reach.ready
 			})
 		}
 	})

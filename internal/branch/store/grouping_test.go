@@ -24,13 +24,18 @@ func TestOneScanGroupsAllOfAQuestionsCounters(t *testing.T) {
 		s.add(c.Load(), lines)
 		p, before := s.Pin(), s.scans()
 		sel := item.Selection{Prefix: pick(rng, "", "/a"), Depth: 1 + rng.IntN(4), Since: since - step*int64(min(round, 1)), Filter: pick(rng, item.Filter{}, item.Filter{Contains: "1"})}
+		if round%3 == 2 { // which is made from the unfiltered tally, and a scan of the keys that it drops
+			sel.Filter = item.Filter{}
+			must(p.Select(sel)).Total()
+			sel.Filter = item.Filter{Exclude: "12"}
+		}
 		other, deeper := sel, sel
 		other.Counter, deeper.Counter, deeper.Depth = 1, 1, 5
 		must(p.Select(deeper))
 		for _, table := range []*Table{must(p.Select(sel)), must(p.Select(other)), must(p.Select(other))} {
 			table.Total()
 		}
-		if n := s.scans() - before; n > 1 {
+		if n := s.scans() - before; n > 1 && sel.Filter.Exclude == "" {
 			t.Errorf("%+v took %d scans", sel, n)
 		}
 		for _, sel := range []item.Selection{sel, other, deeper} {

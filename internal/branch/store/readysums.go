@@ -86,17 +86,29 @@ type knownGroups struct {
 	onlyGroups bool
 }
 
+// readySums returns the tally of those that have this one's counter, window and level, or nil. The caller holds Store.mu.
+func (t *tally) readySums(ts *tallies) *tally {
+	if t.tree == nil || t.reach.matcher != nil || t.depth == eachDirectory {
+		return nil
+	}
+	if found := ts.all[tallyKey{spanKey: t.spanKey, depth: eachDirectory, tree: t.tree}]; found != nil && found.wasScanned.Load() {
+		return found
+	}
+	return nil
+}
+
 // readyGroups adds up the tally's groups from the ready sums. It returns nil if those cannot serve it, for any reason.
 // The caller has no turn to scan.
 func (t *tally) readyGroups(p *Snapshot) *knownGroups {
 	queried := t.keys.filter == item.Filter{Half: item.Queried}
-	if t.tree == nil || t.reach.matcher != nil || t.depth == eachDirectory || t.sieve != nil && !queried {
+	if t.sieve != nil && !queried {
 		return nil
 	}
 	var all *tally
 	_ = p.write(func() {
-		if found := p.store.tallies.all[tallyKey{spanKey: t.spanKey, depth: eachDirectory, tree: t.tree}]; found != nil && found.wasScanned.Load() {
-			all, p.held = found, append(p.held, found)
+		all = t.readySums(&p.store.tallies)
+		if all != nil {
+			p.held = append(p.held, all)
 			all.holders++
 		}
 	})

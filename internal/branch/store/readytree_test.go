@@ -64,7 +64,7 @@ func TestTheReadyTreeAgainstModel(t *testing.T) {
 				p := s.Pin()
 				for range 4 {
 					sel := item.Selection{Prefix: pick(rng, "", "", "/", "a", "/b/", "/?", "?"), Depth: rng.IntN(4) + item.ByPath*rng.IntN(2)}
-					sel.Filter = pick(rng, item.Filter{}, item.Filter{}, item.Filter{Contains: "a"}, item.Filter{Suffix: "/"})
+					sel.Filter = pick(rng, item.Filter{}, item.Filter{}, item.Filter{Contains: "a"}, item.Filter{Exclude: "ab"}, item.Filter{Suffix: "/"})
 					sel.Since = pick(rng, 0, c.Load()/hour*hour)
 					wantError(t, m.check(rng, p, sel), nil)
 					wantError(t, m.check(rng, old, sel), nil)

@@ -23,6 +23,8 @@ func (t *tally) takeRemainder(p *Snapshot) {
 		if found := p.store.tallies.all[key]; found != nil && found.wasScanned.Load() {
 			whole.tally, p.held = found, append(p.held, found)
 			found.holders++
+		} else if key.keys.prefix == "" && t.readySums(&p.store.tallies) != nil && t.tree == p.store.tallies.servingTree(treeKind{}) {
+			whole.tally = p.store.tallies.hold(p, key, false) // which those make with little or no scan
 		}
 	})
 	if whole.tally == nil {
@@ -114,12 +116,12 @@ func (t *tally) listKept(p *Snapshot, whole *tally, sc *scan) error {
 	}
 	sc.above = make([]slotValue, 0, len(kept))
 	for i, slot := range kept {
-		it := slotValue{slot: slot, value: counters[i]}
+		var amount uint64
 		if fixed != nil {
-			it.value, it.fixed = t.value(counters[i], fixed[i]), fixed[i]
+			amount = fixed[i]
 		}
-		if it.value > sc.floor {
-			sc.above = append(sc.above, it)
+		if value := t.value(counters[i], amount); value > sc.floor {
+			sc.list(slot, value, amount)
 		}
 	}
 	return nil
