@@ -49,7 +49,8 @@ func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
 			slots = append(slots, rows.ChunkSlots+slot)
 		}
 		clear(got[:])
-		if packed.AddEach(slots, got[:]); *got != *want {
+		packed.AddEach(slots, got[:])
+		if *got != *want {
 			t.Errorf("slot by slot, the file has another column %d", i)
 		}
 	}
