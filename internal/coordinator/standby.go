@@ -73,7 +73,7 @@ func withHost(listening, host string) string {
 }
 
 func (n *Node) health() mirror.Health {
-	h := mirror.Health{Verified: n.ledger.Outdated() == nil && n.ledger.Unverified() == nil}
+	h := mirror.Health{Verified: n.ledger.Outdated() == nil && n.ledger.Unverified() == nil, Changes: n.ledger.Changes()}
 	if r := n.reach.Load(); r != nil {
 		h.Ready, h.Reached, h.Branches = n.questions.IsReady(), r.reached, r.of
 	}

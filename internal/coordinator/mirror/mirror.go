@@ -170,6 +170,9 @@ func (g *Group) Run(ctx context.Context) {
 	for {
 		health, wasStandby := g.config.Health(), standby
 		g.locked(func(now time.Time) {
+			if health.Changes != g.role.self.Changes {
+				g.beatNow()
+			}
 			g.role.self.Health = health
 			g.review(now)
 			g.ticked, standby = now, !g.role.self.Active && g.role.activeOther() != nil
@@ -232,8 +235,7 @@ func (g *Group) announce() {
 		return
 	}
 	g.logged = active.ID
-	close(g.changed)
-	g.changed = make(chan struct{})
+	g.beatNow()
 	switch active.ID {
 	case g.id:
 		g.metrics.takeovers.Inc()
@@ -243,6 +245,24 @@ func (g *Group) announce() {
 	default:
 		g.config.Logger.Info("this coordinator is now a standby", "active", active.URL)
 	}
+}
+
+// beatNow has the next beat sent at once. It is called with mu.
+func (g *Group) beatNow() {
+	close(g.changed)
+	g.changed = make(chan struct{})
+}
+
+// MostChanges returns the highest Changes among the other coordinators that are heard.
+func (g *Group) MostChanges() (most uint64) {
+	g.locked(func(time.Time) {
+		for _, p := range g.peers {
+			if p.beat != nil {
+				most = max(most, p.beat.Changes)
+			}
+		}
+	})
+	return most
 }
 
 // hasLooked reports whether a coordinator that has started has had its chance to hear the others. It is called with mu.

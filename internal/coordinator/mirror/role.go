@@ -17,6 +17,8 @@ type Health struct {
 	Ready bool
 	// It can ask Reached of the roster's Branches.
 	Reached, Branches int
+	// Changes counts those of the fleet's state that it has made or read.
+	Changes uint64
 }
 
 // A beat is what a coordinator tells the others of itself.

@@ -82,11 +82,14 @@ type Service struct {
 	stopped context.Context
 	stop    context.CancelFunc
 
-	// enforcing guards enforced, which has the rules as of the last Enforce, and
-	// unread, which means that a question has since begun without a read of the store.
+	// enforcing guards the next fields.
 	enforcing sync.Mutex
-	enforced  roster.Rules
-	unread    bool
+	// enforced and breaks are the ledger's as of the last Enforce.
+	enforced roster.Rules
+	breaks   uint64
+	// unread means that the last question has begun without a read of the store. ahead counts those whose rounds are ahead of theirs.
+	unread bool
+	ahead  int
 
 	suspensions suspensions
 	removed     removedBranches

@@ -20,7 +20,7 @@ import (
 )
 
 // A 429 must come within a second, so a question waits only holdAfter for the store to be read before it is
-// admitted or refused. It then waits in the queue.
+// admitted or refused. Its rounds then go ahead, unless the read is known to bring a change: they would only have to be repeated.
 const holdAfter = 100 * time.Millisecond
 
 // Outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
@@ -69,6 +69,35 @@ func (svc *Service) Enforce() {
 		svc.Engine.Outdate()
 		svc.enforced = rules
 	}
+	// Rounds that are ahead of their read may have been held against old marks, and must then serve no other question.
+	if breaks := svc.Ledger.Breaks(); breaks != svc.breaks {
+		if svc.ahead > 0 {
+			svc.Engine.Outdate()
+		}
+		svc.breaks = breaks
+	}
+}
+
+// goAhead returns what a question's rounds rest on if they begin now, or nil if they are to wait until its read has ended.
+func (svc *Service) goAhead(readEnded <-chan struct{}) *roster.Outset {
+	outset := svc.Ledger.Outset()
+	if outset == nil || svc.Peers != nil && svc.Peers.MostChanges() > svc.Ledger.Changes() {
+		return nil
+	}
+	svc.Enforce()
+	svc.enforcing.Lock()
+	defer svc.enforcing.Unlock()
+	if svc.unread {
+		svc.Engine.Outdate()
+	}
+	svc.ahead++
+	go func() {
+		<-readEnded
+		svc.enforcing.Lock()
+		defer svc.enforcing.Unlock()
+		svc.ahead--
+	}()
+	return outset
 }
 
 // verified returns what ask answers, and why that must leave as unverified, or nil. No part of it has become void meanwhile.
@@ -86,7 +115,7 @@ func verified[A any](ctx context.Context, svc *Service, q Request, ask func(cont
 		if askedFor != nil {
 			asking = verifiedAgain[A]
 		}
-		got, doubt, err := asking(ctx, svc, q, ask)
+		got, doubt, err := asking(ctx, svc, q, ask, parts)
 		if err != nil || svc.Rules().TrustAlike(rules) && svc.Ledger.Voidings() == voidings {
 			return got, doubt, err
 		}
@@ -108,10 +137,11 @@ func verified[A any](ctx context.Context, svc *Service, q Request, ask func(cont
 }
 
 // verifiedAgain repeats a question whose answer an accepted loss has made void. It gives up when that is due.
-func verifiedAgain[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
+func verifiedAgain[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error),
+	parts func(A) []proof.Part) (A, *client.Unverified, error) {
 	inTime, cancel := context.WithDeadline(ctx, q.Due)
 	defer cancel()
-	got, doubt, err := verifiedOnce(inTime, svc, q, ask)
+	got, doubt, err := verifiedOnce(inTime, svc, q, ask, parts)
 	if err == nil && doubt == nil {
 		doubt, err = svc.Confirm(inTime) // the store may have a further acceptance, from another coordinator
 	}
@@ -121,12 +151,15 @@ func verifiedAgain[A any](ctx context.Context, svc *Service, q Request, ask func
 	return got, doubt, err
 }
 
-func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {
+// verifiedOnce has the store read, a question asked, and its marks stored. It repeats only rounds that went ahead of the read, and do not stand.
+func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error),
+	parts func(A) []proof.Part) (none A, _ *client.Unverified, _ error) {
 	asking, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	var footing *roster.Footing
-	begun := make(chan struct{})
+	begun, readEnded := make(chan struct{}), make(chan struct{})
 	go func() {
+		defer close(readEnded)
 		var err error
 		footing, err = svc.begin(asking)
 		if err != nil {
@@ -135,17 +168,33 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 		}
 		close(begun)
 	}()
+	var outset *roster.Outset
 	select {
 	case <-begun:
 	case <-time.After(holdAfter):
-		q.Hold = begun
+		if outset = svc.goAhead(readEnded); outset == nil {
+			q.Hold = begun
+		}
 	case <-asking.Done():
 		return none, nil, context.Cause(asking)
 	}
-	rules, sent := svc.Rules(), q.Question
-	sent.Admitted = q.admitted
-	sent.Spend(time.Now(), time.Since(q.arrived))
-	got, err := ask(asking, &sent)
+	rules, sent := svc.Rules(), q.toSend()
+	got, err := ask(asking, sent)
+	if outset != nil && (err == nil || errors.Is(err, schedule.ErrWindow)) {
+		<-readEnded
+		var counted []string
+		if err == nil {
+			counted = countedIn(parts(got))
+		}
+		if asking.Err() != nil {
+			err = asking.Err()
+		} else if !outset.Stands(counted) || !svc.Rules().TrustAlike(rules) {
+			svc.Enforce()
+			sent = q.toSend()
+			sent.Sequel = true
+			got, err = ask(asking, sent)
+		}
+	}
 	if errors.Is(err, answer.ErrWhere) {
 		switch doubt, failure := svc.Confirm(asking); {
 		case failure != nil:
@@ -154,7 +203,7 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 			err = unverifiedRefusal(err)
 		case svc.Rules() != rules:
 			q.Hold = nil
-			return verifiedOnce(ctx, svc, q, ask)
+			return verifiedOnce(ctx, svc, q, ask, parts)
 		}
 	}
 	if (sent.Admitted || sent.Sequel) && errors.Is(err, schedule.ErrBusy) {
@@ -165,6 +214,24 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 	}
 	doubt, err := footing.Verify(ctx)
 	return got, doubt, cmp.Or(Outdated(err), ctx.Err())
+}
+
+// toSend returns the request's question for the engine, with the time that it has left.
+func (q *Request) toSend() *schedule.Question {
+	sent := q.Question
+	sent.Admitted = q.admitted
+	sent.Spend(time.Now(), time.Since(q.arrived))
+	return &sent
+}
+
+// countedIn names the branches whose snapshots an answer has counted.
+func countedIn(parts []proof.Part) (branches []string) {
+	for _, p := range parts {
+		if !p.Missing && p.Source != nil {
+			branches = append(branches, p.Source.Branch)
+		}
+	}
+	return branches
 }
 
 // unverifiedRefusal is that of a question by a roster which may be old. Another coordinator may take it.

@@ -1,7 +1,7 @@
 package roster
 
 // An answer is exact only if two things hold. A read of the store that began after its question
-// arrived has ended before its first round. And the marks that it raised
+// arrived has ended, and has brought nothing that its rounds lacked (outset.go). And the marks that it raised
 // are in the store. A Footing follows one question through both.
 //
 // Only a store that fails makes an answer unverified. A question whose rounds turn out to have gone by the
@@ -110,7 +110,7 @@ type Footing struct {
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
-// or has failed. Use the ledger for the question only after it.
+// or has failed. To use the ledger for the question before then takes an Outset.
 func (l *Ledger) Begin(ctx context.Context) *Footing {
 	f := &Footing{ledger: l}
 	if l.mayLag() {

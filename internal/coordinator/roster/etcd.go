@@ -123,7 +123,7 @@ func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, erro
 	for _, prefix := range prefixes {
 		gets = append(gets, etcd.OpGet(s.prefix+prefix, etcd.WithPrefix()))
 	}
-	got, err := atAnyMember(ctx, memberPatience, func(ctx context.Context) (*etcd.TxnResponse, error) {
+	got, err := atAnyMember(ctx, memberPatience, nil, func(ctx context.Context) (*etcd.TxnResponse, error) {
 		return s.client.Txn(ctx).Then(gets...).Commit()
 	})
 	if err != nil {
@@ -141,8 +141,8 @@ func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, erro
 // atAnyMember returns the first reply to a transaction that is safe to repeat. gRPC sends calls to the
 // members in turn, and takes 15 s to drop one that has gone silent. So while there is no reply, the
 // transaction is sent again, at growing intervals. In case etcd is only slow, the first
-// call is never given up, and only one other runs beside it.
-func atAnyMember(ctx context.Context, patience time.Duration, send func(context.Context) (*etcd.TxnResponse, error)) (*etcd.TxnResponse, error) {
+// call is never given up, and only one other runs beside it. Each of those first waits for worthIt, unless that is nil.
+func atAnyMember(ctx context.Context, patience time.Duration, worthIt func(context.Context), send func(context.Context) (*etcd.TxnResponse, error)) (*etcd.TxnResponse, error) {
 	type outcome struct {
 		reply *etcd.TxnResponse
 		err   error
@@ -168,17 +168,31 @@ func atAnyMember(ctx context.Context, patience time.Duration, send func(context.
 	}
 	endFirst, endOther := start(), func() {}
 	defer endFirst()
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
 	for ; ; patience = min(2*patience, mostPatience) {
+		due := make(chan struct{})
+		timer := time.AfterFunc(patience, func() {
+			if worthIt != nil {
+				worthIt(waiting)
+			}
+			close(due)
+		})
 		select {
 		case got := <-first:
+			timer.Stop()
 			endOther()
 			return got.reply, got.err
-		case <-time.After(patience):
+		case <-due:
 			endOther()
 			endOther = start()
 		}
 	}
 }
+
+// awaitLeader returns once etcd has a leader that works. A write that a member has passed to a dead leader
+// is lost without a word, but a read ends as soon as the next is elected.
+func (s *etcdStore) awaitLeader(ctx context.Context) { _, _ = s.Read(ctx, marksTxnKey) }
 
 func isTransient(err error) bool {
 	known, _ := errors.AsType[rpctypes.EtcdError](err)
@@ -247,14 +261,14 @@ func (s *etcdStore) commit(ctx context.Context, txn fleetstate.Txn, size int, co
 			continue
 		}
 		isApplied := etcd.OpTxn([]etcd.Cmp{etcd.Compare(etcd.Value(s.prefix+key), "=", string(txn.Put[key]))}, nil, nil)
-		done, err := atAnyMember(ctx, memberPatience+time.Duration(size)*patiencePerByte, func(ctx context.Context) (*etcd.TxnResponse, error) {
+		done, err := atAnyMember(ctx, memberPatience+time.Duration(size)*patiencePerByte, s.awaitLeader, func(ctx context.Context) (*etcd.TxnResponse, error) {
 			return s.client.Txn(ctx).If(conditions...).Then(writes...).Else(isApplied).Commit()
 		})
 		return err == nil && (done.Succeeded || done.Responses[0].GetResponseTxn().GetSucceeded()), err
 	}
 	// Tickets can be repeated too. One that is written again after its deletion only expires.
 	if len(txn.If) == 0 && len(fleetstate.Under(txn.Put, queueKey)) == len(txn.Put) {
-		_, err := atAnyMember(ctx, memberPatience, func(ctx context.Context) (*etcd.TxnResponse, error) {
+		_, err := atAnyMember(ctx, memberPatience, s.awaitLeader, func(ctx context.Context) (*etcd.TxnResponse, error) {
 			return s.client.Txn(ctx).Then(writes...).Commit()
 		})
 		return err == nil, err

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/core/branchmark"
 	"github.com/fernway/treetop/internal/lab/etcdtest"
 )
 
@@ -175,5 +177,52 @@ func TestALargeRosterOfTheEarliestReleaseMoves(t *testing.T) {
 	check(t, err)
 	if !slices.Equal(moved["roster"], large) {
 		t.Errorf("the moved roster has %d bytes, want %d", len(moved["roster"]), len(large))
+	}
+}
+
+// BenchmarkElection measures by how much a write of marks, or a read and then a write, outlasts the election that holds it up.
+func BenchmarkElection(b *testing.B) {
+	for _, story := range []string{"killed/write", "killed/read", "paused/write", "paused/read"} {
+		b.Run(story, func(b *testing.B) {
+			cluster := etcdtest.StartCluster(b, 3)
+			store := opened(b)(OpenEtcd(cluster.URLs(), "test/", nil, quiet))
+			l, status := started(b, newMemoryStore(), store), etcdtest.Dial(b, etcd.Config{Endpoints: cluster.URLs()})
+			var elections, beyond, worst time.Duration
+			for batch := uint64(1); b.Loop(); batch++ {
+				for i := range 3000 {
+					l.Raise(fmt.Sprint("b", i), branchmark.Mark{Progress: branchmark.Progress{"p": batch}})
+				}
+				leader := cluster.Leader()
+				follower := cluster.Members[(slices.Index(cluster.Members, leader)+1)%3]
+				old, err := status.Status(b.Context(), follower.URL)
+				check(b, err)
+				leader.Pause()
+				if strings.HasPrefix(story, "killed") {
+					leader.Kill()
+				}
+				struck, elected := time.Now(), make(chan time.Time)
+				go func() {
+					for {
+						if now, err := status.Status(b.Context(), follower.URL); err != nil || now.Leader != 0 && now.Leader != old.Leader {
+							elected <- time.Now()
+							return
+						}
+						time.Sleep(5 * time.Millisecond)
+					}
+				}()
+				if strings.HasSuffix(story, "read") {
+					check(b, l.Refresh(b.Context()))
+				}
+				check(b, l.Save(b.Context()))
+				saved, at := time.Now(), <-elected
+				elections, beyond, worst = elections+at.Sub(struck), beyond+saved.Sub(at), max(worst, saved.Sub(at))
+				leader.Kill()
+				leader.Restart()
+				time.Sleep(3 * time.Second) // for the client to connect again
+			}
+			b.ReportMetric(float64(elections.Milliseconds())/float64(b.N), "election-ms")
+			b.ReportMetric(float64(beyond.Milliseconds())/float64(b.N), "beyond-ms")
+			b.ReportMetric(float64(worst.Milliseconds()), "worst-beyond-ms")
+		})
 	}
 }

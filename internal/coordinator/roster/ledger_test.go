@@ -71,7 +71,7 @@ func newMemoryStore() *memoryStore { return &memoryStore{records: records{}} }
 func (s *memoryStore) clone() *memoryStore { return &memoryStore{records: maps.Clone(s.records)} }
 
 // started returns the loaded ledger of a coordinator with etcd.
-func started(t *testing.T, folder, etcd Store) *Ledger {
+func started(t testing.TB, folder, etcd Store) *Ledger {
 	t.Helper()
 	l := NewLedger(etcd, quiet)
 	l.KeepCopy(folder, func(*Roster) {})

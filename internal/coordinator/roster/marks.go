@@ -45,6 +45,8 @@ type marks struct {
 	changes atomic.Uint64
 	// voidings counts the raises and reads that have moved a mark's Since. It too rises under the shard's lock.
 	voidings atomic.Uint64
+	// breaks counts the stored marks that did not just continue those in memory. It too rises under that lock.
+	breaks atomic.Uint64
 }
 
 type markShard struct {
@@ -77,8 +79,8 @@ type heldMark struct {
 	// If there are any, before is the mark without their word.
 	by     []string
 	before branchmark.Mark
-	// raised is marks.changes as of the last raise.
-	raised uint64
+	// raised is marks.changes as of the last raise, and broken is marks.breaks as of the last break.
+	raised, broken uint64
 	// met is the hash of the stored mark that was last read or written. It is not merged
 	// again, since newer tips may no longer say that they include its tips.
 	met uint64
@@ -290,7 +292,11 @@ func (m *marks) meet(stored packedMark) {
 			}
 			held.met = stored.hash
 		}
-		held.set(held.mark.MergeStored(stored.mark))
+		merged := held.mark.MergeStored(stored.mark)
+		if !merged.Continues(held.mark) {
+			held.broken = m.breaks.Add(1)
+		}
+		held.set(merged)
 		if len(held.by) > 0 {
 			held.before = held.before.MergeStored(stored.mark)
 		}

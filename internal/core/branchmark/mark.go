@@ -139,6 +139,21 @@ func (m Mark) TipsToHold(other Mark) []lineage.Tip {
 // Covers reports whether m has lost nothing of other that was not forgiven.
 func (m Mark) Covers(other Mark) bool { return len(m.Lacks(other)) == 0 }
 
+// Continues reports whether m, which has been merged with an earlier mark, adds to that only what the branch's
+// present process has taken since. A snapshot that covered the earlier mark then has all of m that is older than itself.
+func (m Mark) Continues(earlier Mark) bool {
+	switch {
+	case m.Generation != earlier.Generation || m.Progress[Untraced] != earlier.Progress[Untraced] || !slices.Equal(m.Epochs, earlier.Epochs):
+		return false
+	case slices.EqualFunc(m.Tips, earlier.Tips, lineage.Tip.Same):
+		return earlier.Progress.Covers(m.Progress) && slices.Equal(m.Revisions, earlier.Revisions)
+	}
+	breaks := func(t lineage.Tip) bool {
+		return !slices.ContainsFunc(earlier.Tips, t.Same) && !t.Continues(earlier.Tips)
+	}
+	return !slices.ContainsFunc(m.Tips, breaks)
+}
+
 // VouchesFor reports whether m can tell a restored branch, whose snapshot is other, which producers its backup may lack.
 //
 // Any snapshot raises a mark, but only one that is not behind gives it Coverage. A restored branch is behind

@@ -102,6 +102,24 @@ func (t Tip) follows(s Sighting) bool {
 	return t.Stretch == s.Stretch || slices.ContainsFunc(t.Follows, func(has Sighting) bool { return has.Stretch == s.Stretch && has.Seq >= s.Seq })
 }
 
+// Continues reports whether t adds to some earlier tips only what the branch has taken since it began each of their stretches.
+// That rules out another disk, a loss, and a replay of batches that those tips lack.
+func (t Tip) Continues(earlier []Tip) bool {
+	isApart := func(e Tip) bool {
+		isOneLineage := t.LeadsThrough(e.Point) || e.LeadsThrough(t.Point)
+		return e.Stretch == 0 || !t.follows(Sighting{Stretch: e.Stretch}) || !isOneLineage || !slices.Equal(t.Losses, e.Losses)
+	}
+	isNewPoint := func(p Point) bool {
+		return !slices.ContainsFunc(earlier, func(e Tip) bool { return reach(e.Held, p) })
+	}
+	isNewSighting := func(s Sighting) bool {
+		return !slices.ContainsFunc(earlier, func(e Tip) bool {
+			return e.follows(s) && (e.Stretch != s.Stretch || e.Seq >= s.Seq || len(earlier) == 1)
+		})
+	}
+	return len(earlier) > 0 && !slices.ContainsFunc(earlier, isApart) && !slices.ContainsFunc(t.Held, isNewPoint) && !slices.ContainsFunc(t.Follows, isNewSighting)
+}
+
 // Join returns the tips of a and b that no other includes, in the same order whichever comes first.
 // If those are too many it leaves some out, and says so.
 func Join(a, b []Tip) (joined []Tip, whole bool) {

@@ -151,6 +151,9 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
 	spec.TCP = config.draws(noUDP)
 	spec.Tokens = spec.Coordinators > 1
+	if spec.Coordinators > 1 && config.draws(election) {
+		spec.EtcdMembers = 3
+	}
 	var proxy *proxy
 	if config.Proxy {
 		proxy = startProxy()
@@ -204,10 +207,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	}
 	r.record.Added = r.traffic.added
 	for i, c := range fleet.Coordinators {
-		r.coordinators = append(r.coordinators, &server{checkRun: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
+		r.coordinators = append(r.coordinators, &server{checkRun: r, node: node{coordinatorPart, i}, program: c.Process, dir: c.Dir})
 	}
 	if e := fleet.Etcd; e != nil {
-		r.etcd = &server{checkRun: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
+		r.etcd = &server{checkRun: r, node: node{etcdPart, 0}, program: etcdMembers(fleet.EtcdMembers), dir: e.Dir}
 	}
 
 	stopRelays, err := r.startRelays(ctx)

@@ -301,11 +301,25 @@ func (s *site) runTwin(ctx context.Context, rng *rand.Rand) {
 	}, func() { s.bury(ctx, clone, &life) })
 }
 
+// A program is what faults are done to: a launch.Process, or etcdMembers.
+type program interface {
+	Start(args ...string) error
+	WaitReady(context.Context) error
+	Err() error
+	Kill()
+	Terminate(context.Context) error
+	Pause()
+	Resume()
+	Wipe() error
+	SaveData(dir string) error
+	RestoreData(dir string) error
+}
+
 // A server is a coordinator or etcd.
 type server struct {
 	*checkRun
 	node
-	*launch.Process
+	program
 	dir     string
 	hasCopy bool
 	// relay is nil but for one of several coordinators. Every start has the args that put it behind that.

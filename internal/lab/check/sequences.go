@@ -31,14 +31,16 @@ const (
 	lostFolder Kind = "lost-folder"
 	// etcd stays down until a coordinator has answered without it. It needs several coordinators.
 	withoutEtcd Kind = "without-etcd"
+	// etcd's leader is killed or paused just after one coordinator has confirmed a roster, and another is asked. It needs several coordinators.
+	election Kind = "election"
 )
 
-var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack, lostFolder, withoutEtcd}
+var sequences = []Kind{lostChange, oldRosterFile, missedChange, lostMark, copyBack, lostFolder, withoutEtcd, election}
 
 // sequencesFor lists the sequences that can be done to a fleet. A branch can tell a copy of its folder only by a file's time of birth.
 func sequencesFor(coordinators int, timesOfBirth bool) []Kind {
 	return slices.DeleteFunc(slices.Clone(sequences), func(k Kind) bool {
-		return (k == missedChange || k == withoutEtcd) && coordinators < 2 || k == copyBack && !timesOfBirth
+		return (k == missedChange || k == withoutEtcd || k == election) && coordinators < 2 || k == copyBack && !timesOfBirth
 	})
 }
 
@@ -62,6 +64,8 @@ func (r *checkRun) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) 
 		r.etcdBusy.Lock()
 		defer r.etcdBusy.Unlock()
 		r.etcd.restart(ctx, kill, func() { c.askUntil(ctx, nil, (*Exchange).unverified) })
+	case election:
+		c.askInElection(ctx, rng)
 	case lostMark, copyBack, lostFolder:
 		// A loss of anonymous batches would have to be accepted, and an acceptance excuses every answer.
 		s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return takesAnonymous(s.Index) || s == r.rogue })...)

@@ -108,6 +108,9 @@ func (s *Server) Kill() {
 	}
 }
 
+// Pause stops etcd without closing its connections, until it is killed.
+func (s *Server) Pause() { _ = s.process.Process.Signal(syscall.SIGSTOP) }
+
 // Wipe empties the disk of an etcd that has been killed.
 func (s *Server) Wipe() {
 	if err := os.RemoveAll(filepath.Join(s.dir, "data")); err != nil {

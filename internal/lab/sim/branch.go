@@ -139,7 +139,7 @@ func (b *branch) source(p *process) source {
 	if b.standIn == nil {
 		return b
 	}
-	own := &standIn{StandIns: b.standIn.StandIns, model: b.standIn.model, newest: b.standIn.newest}
+	own := &standIn{StandIns: b.standIn.StandIns, model: b.standIn.model, newest: b.standIn.newest, stretch: b.standIn.stretch}
 	own.process.Store(uint64(p.started)<<8 | uint64(slices.Index(b.fleet.coordinators, p.coordinator)))
 	return own
 }

@@ -137,7 +137,7 @@ func New(config Config) (*Fleet, error) {
 		b.start()
 		f.branches = append(f.branches, b)
 		if shared != nil {
-			b.standIn = &standIn{StandIns: shared, model: shared.models[i%len(shared.models)], newest: new(atomic.Uint64)}
+			b.standIn = &standIn{StandIns: shared, model: shared.models[i%len(shared.models)], newest: new(atomic.Uint64), stretch: new(atomic.Uint32)}
 		} else {
 			loading = append(loading, f.pool.start(i, func() { b.load(f.liveAt) }))
 		}

@@ -130,9 +130,9 @@ func (s *StandIns) Err() error { return s.fleet.Err() }
 func (s *StandIns) Run(ctx context.Context, b *launch.Branch) {
 	identity, err := pki.Load(b.Identity)
 	if err == nil {
-		m, epoch, newest := s.models[b.Index%len(s.models)], rand.Uint64()|1, new(atomic.Uint64)
+		m, epoch, newest, stretch := s.models[b.Index%len(s.models)], rand.Uint64()|1, new(atomic.Uint64), new(atomic.Uint32)
 		err = link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: b.Link.Addrs(), OpenSocket: b.OpenSocket, Logger: slog.New(slog.DiscardHandler), NewHandler: func() link.Handler {
-			h := &standIn{StandIns: s, model: m, epoch: epoch, newest: newest}
+			h := &standIn{StandIns: s, model: m, epoch: epoch, newest: newest, stretch: stretch}
 			h.session = session{branch: m.branch, source: h, pins: map[uint64]pin{}}
 			return h
 		}})
@@ -151,6 +151,8 @@ type standIn struct {
 	// newest is the seq of the process's newest snapshot, and process the number of the coordinator's process.
 	newest  *atomic.Uint64
 	process atomic.Uint64
+	// stretch is the process's, as in lineage.Tip.
+	stretch *atomic.Uint32
 }
 
 // standInRun is the run of every stand-in's lineage.
@@ -212,6 +214,12 @@ func (h *standIn) standing(seq uint64, request *wire.Request) *wire.Standing {
 	s.Held, s.Coverage.FirstBytesServed = 1<<len(request.Tips)-1, 0
 	if request.KnownSeq == 0 {
 		s.Tip.Run = standInRun
+	}
+	if request.GetHello() != nil {
+		h.stretch.Store(rand.Uint32() | 1)
+	}
+	if request.GetHello() != nil || len(request.Tips) > 0 {
+		s.Stretch = h.stretch.Load()
 	}
 	return s
 }
