@@ -84,7 +84,7 @@ docs/reference/promises.md, and exits with 1 if any was broken. Give --dir to ke
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from, of ", check.Kinds(), " (default: all but the sequences, which begin at lost-change)"))
 	// This is off so that a seed keeps its faults. Turn it on after a change to the ledger, to marks or to the roster file. Journal 260 has the bugs that it finds.
-	flags.BoolVar(&config.Sequences, "sequences", false, "also lose a disk or restart a node just after a roster change or an answer")
+	flags.BoolVar(&config.Sequences, "sequences", false, "also lose a disk, a node or etcd's leader just after a roster change or an answer")
 	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
 	// Each of the next five adds a hard case to the check. They are off because the plain run stands for a fleet with default settings, honest
 	// branches and ordinary load. Turn on --spaces after a change to those (journal 3520),

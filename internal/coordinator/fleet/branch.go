@@ -60,8 +60,8 @@ type branch struct {
 	greeting []*session
 	// retired holds those that their process has replaced, which are finishing their calls.
 	retired []*session
-	// arrived is when arrive last reported a first connection.
-	arrived time.Time
+	// arrived is when arrive last reported a first connection, and greeted when any last said hello.
+	arrived, greeted time.Time
 	// last is the newest session that has ended, and lastHeard its last sign of life.
 	last      *facts
 	lastHeard time.Time
@@ -245,6 +245,7 @@ func push(list []*session, s *session) []*session {
 // add lists a greeted session. The usual cause of a second
 // one is a restart. It polls the others, to learn whether they are still alive. The caller holds mu.
 func (b *branch) add(s *session) {
+	b.greeted = s.greeted
 	// Hellos can finish in any order, and a process keeps the connection that it made last.
 	if slices.ContainsFunc(b.sessions, func(other *session) bool { return other.epoch == s.epoch && s.conn.Precedes(other.conn) }) {
 		s.conn.Retire()

@@ -13,3 +13,11 @@ func (f *Fleet) Contact(name string) (connected bool, last time.Time) {
 	}
 	return connected, last
 }
+
+// LastHello returns when a branch last connected to this process, or zero.
+func (f *Fleet) LastHello(name string) time.Time {
+	b := f.branch(name)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.greeted
+}

@@ -172,7 +172,8 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 	select {
 	case <-begun:
 	case <-time.After(holdAfter):
-		if outset = svc.goAhead(readEnded); outset == nil {
+		outset = svc.goAhead(readEnded)
+		if outset == nil {
 			q.Hold = begun
 		}
 	case <-asking.Done():
@@ -182,14 +183,14 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 	got, err := ask(asking, sent)
 	if outset != nil && (err == nil || errors.Is(err, schedule.ErrWindow)) {
 		<-readEnded
-		var counted []string
+		var taken []proof.Part
 		if err == nil {
-			counted = countedIn(parts(got))
+			taken = parts(got)
 		}
 		if asking.Err() != nil {
 			err = asking.Err()
-		} else if !outset.Stands(counted) || !svc.Rules().TrustAlike(rules) {
-			svc.Enforce()
+		} else if !svc.upholds(footing, outset, taken) {
+			svc.Engine.Outdate()
 			sent = q.toSend()
 			sent.Sequel = true
 			got, err = ask(asking, sent)
@@ -224,14 +225,18 @@ func (q *Request) toSend() *schedule.Question {
 	return &sent
 }
 
-// countedIn names the branches whose snapshots an answer has counted.
-func countedIn(parts []proof.Part) (branches []string) {
+// upholds reports whether a question's read leaves valid the parts that were taken ahead of it.
+func (svc *Service) upholds(footing *roster.Footing, outset *roster.Outset, parts []proof.Part) bool {
+	var counted []string
 	for _, p := range parts {
-		if !p.Missing && p.Source != nil {
-			branches = append(branches, p.Source.Branch)
+		if p.Missing || p.Source == nil {
+			continue
+		} else if hello := svc.Fleet.LastHello(p.Source.Branch); hello.After(p.Source.Asked) && hello.After(outset.At) {
+			return false
 		}
+		counted = append(counted, p.Source.Branch)
 	}
-	return branches
+	return footing.Upholds(outset, counted)
 }
 
 // unverifiedRefusal is that of a question by a roster which may be old. Another coordinator may take it.

@@ -104,9 +104,10 @@ func (r *sharedReading) wait(ctx context.Context) error {
 type Footing struct {
 	ledger *Ledger
 	// unread is nil if the store was read for it.
-	unread      *client.Unverified
-	began       *view
-	retractions uint64
+	unread *client.Unverified
+	// The rest are the ledger's as that read ended.
+	began               *view
+	retractions, breaks uint64
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
@@ -116,7 +117,7 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 	if l.mayLag() {
 		f.unread = l.readAfresh(ctx)
 	}
-	f.began, f.retractions = l.view.Load(), l.retractions.Load()
+	f.began, f.retractions, f.breaks = l.view.Load(), l.retractions.Load(), l.Breaks()
 	return f
 }
 

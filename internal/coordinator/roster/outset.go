@@ -6,32 +6,36 @@ package roster
 //   - The state is unchanged, and with it the roster, the closures, the settings and the revocations.
 //   - The mark of each branch that they counted has only been continued. The question's snapshot was pinned
 //     after it arrived, by that same process, so it has each of the added batches that an earlier answer had.
+//     The caller must see to it that the branch has not connected anew since the snapshot.
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // An Outset is what the ledger had when a question began its rounds, before the store was read for it.
 type Outset struct {
-	ledger *Ledger
+	At     time.Time
 	view   *view
 	breaks uint64
 }
 
 // Outset returns nil if the ledger already has a sign that a read will change its state, or will fail.
 func (l *Ledger) Outset() *Outset {
-	o := &Outset{l, l.view.Load(), l.Breaks()}
+	o := &Outset{time.Now(), l.view.Load(), l.Breaks()}
 	if l.copy == nil || o.view.outdated != nil || l.reads.trouble() != nil || len(l.shownSoFar()) > 0 {
 		return nil
 	}
 	return o
 }
 
-// Stands reports whether the reads since the outset leave a question's rounds valid. Counted names the branches whose snapshots those took.
-func (o *Outset) Stands(counted []string) bool {
-	l := o.ledger
-	if now := l.view.Load(); now.state.Stamp != o.view.state.Stamp || !now.outdatedSince.Equal(o.view.outdatedSince) {
+// Upholds reports whether the question's read leaves valid the rounds that it began at an outset. Counted names the branches whose snapshots those took.
+func (f *Footing) Upholds(o *Outset, counted []string) bool {
+	if f.began.state.Stamp != o.view.state.Stamp || !f.began.outdatedSince.Equal(o.view.outdatedSince) {
 		return false
 	}
-	return l.Breaks() == o.breaks || !slices.ContainsFunc(counted, func(branch string) bool { return l.marks.placeOf(branch).lastBreak() > o.breaks })
+	isBroken := func(branch string) bool { return f.ledger.marks.placeOf(branch).lastBreak() > o.breaks }
+	return f.breaks == o.breaks || !slices.ContainsFunc(counted, isBroken)
 }
 
 // Breaks rises whenever a read brings a mark that does not just continue the ledger's, such as one from a disk that it has not seen.

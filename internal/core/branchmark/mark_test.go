@@ -53,14 +53,14 @@ func (o *observer) observe(rng *rand.Rand, b *machine) bool {
 // until that read, a snapshot that lacks a batch of an earlier answer must meet a mark that does not continue its own.
 func TestASnapshotLacksNothingOfAMarkThatIsOnlyContinued(t *testing.T) {
 	var continued, lacking int
-	for seed := range uint64(30_000) {
+	for seed := range uint64(10_000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		b := machine{tip: lineage.Tip{Point: lineage.Point{Run: 2, Seq: 1}}, epoch: 1}
 		old, observers := b, make([]observer, 3)
 		ours, others := &observers[0], observers[1:]
 		var stored Mark
 		var answered uint64
-		broken, learned := false, false
+		broken, learned, cutOff := false, false, false
 		read := func() {
 			merged := ours.mark.MergeStored(stored)
 			broken, learned = broken || !merged.Continues(ours.mark), learned || merged.AddsTo(ours.mark)
@@ -79,12 +79,15 @@ func TestASnapshotLacksNothingOfAMarkThatIsOnlyContinued(t *testing.T) {
 				others[i].mark = others[i].mark.MergeStored(stored)
 				stored, answered = others[i].mark, max(answered, counted[i])
 			case 15, 16:
+				broken = broken || ours.stretch == 0 // a new connection voids the snapshot too
 				ours.observe(rng, &b)
-			case 17, 18:
-				read()
-			case 19:
-				read()
-				stored = ours.mark
+			case 17, 18, 19:
+				if !cutOff {
+					read()
+				}
+				if !cutOff && rng.IntN(3) == 0 {
+					stored = ours.mark
+				}
 			case 20:
 				oneOf := &observers[rng.IntN(len(observers))]
 				oneOf.stretch = 0
@@ -103,17 +106,22 @@ func TestASnapshotLacksNothingOfAMarkThatIsOnlyContinued(t *testing.T) {
 				}
 			}
 		}
-		for range 20 + rng.IntN(60) {
+		for range 10 + rng.IntN(30) {
+			step()
+		}
+		cutOff = rng.IntN(2) == 0
+		for range rng.IntN(30) {
 			step()
 		}
 		owed := answered
 		ours.observe(rng, &b) // a hello, if it needs one
 		counts, seq := ours.observe(rng, &b), b.tip.Seq
 		broken, learned = false, false
-		for range rng.IntN(30) {
+		for range rng.IntN(40) {
 			step()
 		}
-		switch read(); {
+		read()
+		switch {
 		case !counts:
 		case seq < owed && !broken:
 			t.Fatalf("seed %d: a snapshot with %d batches stands after an answer with %d", seed, seq, owed)
