@@ -1,0 +1,70 @@
+# 4800. Rounds go ahead of the store's read
+
+**The problem.** Each question read the fleet's store before its first round. So etcd's election, of 1 to 2 s, stopped every question, and they all began together when it ended.
+The roofline is the longer of the election and the rounds, plus one write. The wait was their sum.
+
+**The design.** A question still waits 0.1 s for its read, so nothing changes while etcd is well. Then its rounds begin on what the ledger has (`roster.Outset`), and only its answer waits.
+When the read has ended, the rounds stand if they would have come out the same after it. Otherwise the question is asked again, once, and counts them in `earlier_rounds`.
+
+## Why the promises hold
+
+**P51, and the roster, closures and settings.** Each change moves the stamp. The rounds stand only if the stamp, the authority and the count of barred machines are the same after the read as before them.
+The read began after the question arrived, so it has every change that was confirmed by then. A store that was outdated in between voids the rounds too. Marks that a revoked machine raised are taken back, as before.
+An accepted loss also voids the reports that bound a missing branch. The check that follows every answer sees to that, and comes after the read.
+
+**P42.** An earlier exact answer had its marks stored before this question arrived, so the read has them. The question's snapshot was held against an older mark. It must be shown to have whatever the read adds that is older than itself.
+
+The read nearly always adds something, since a standby polls every branch, and often adds batches that are *newer* than the snapshot. So "the snapshot covers the new mark" would repeat most questions, and break P29.
+The rule is that the new mark **continues** the old (`Mark.Continues`):
+
+1. Its epochs and generation are the same.
+2. Each new tip is of the stretch of every old tip, or follows it. One old tip is that of the connection that the snapshot came on, since its hello raised the mark. A connection does not outlast a restart or a revert.
+   So the new tip was seen in that very process, or after it had ended. In the first case the snapshot has each of its batches that is older, and in the second none is older.
+3. The new tips hold or follow no point that the old ones lacked. Without this, a lost batch that was replayed between the snapshot and the read would pass for a new one.
+
+Any other stored mark is a break. The rounds are void if a branch that they counted has had one since they began. A break also keeps such rounds from serving a later question by its `max_age`.
+They are also void if such a branch has said hello again since its snapshot, since the old tips are then of another connection. The model found that, in its 79,540th history.
+
+Two limits stay. One is known: two machines with one identity at different coordinators. And a tip hands on only three of the stretches that it follows, the longest first.
+So the trace of a replay can be dropped if, all within one slow read, a branch that this coordinator wrongly counted has its replay without learning of its loss, is seen, says hello elsewhere, and is seen again.
+
+**P29.** Rounds are repeated only if the read brings a change or a break, and they do not go ahead if a change is known to be coming: a branch has shown a later stamp, or another coordinator's beat has a higher number.
+A beat leaves within 50 ms of a change, and the question has waited 100. So a question takes over three rounds only if the read is slow, and also one of these holds:
+
+- The change is made during the question, or by a coordinator that this one does not hear.
+- Another coordinator was first to see one of its branches restart, lose a disk or connect anew.
+
+Those questions were answered in three rounds before, after the read. They now have their answer as soon or one asking later, and the branches do the work twice.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Drop the hold, and judge nothing | wrong: the earlier trial's gain, with an old roster |
+| Repeat if the read has raised any mark | repeats every question beside a standby |
+| Repeat unless the marks' epochs are unchanged | wrong: a slow coordinator may store an ended process's batches after both know the next |
+| Poll the branches again after the read | a fourth round trip, and wrong after a replay |
+| Continue only a mark with one tip | a coordinator that starts gives every branch a second tip for some seconds, so a rolling upgrade would repeat questions |
+| Refuse with 503, in place of repeating | keeps P29 to the letter, but a refusal is an infinite wait |
+
+## The write that outlasted the election
+
+`BenchmarkElection` has three real members and 3,000 marks. Each figure is the time from the new leader to the stored marks, over 12 elections of 1.2 to 1.3 s on a busy machine.
+
+| The leader is | Held up is | Before, mean and worst, ms | After |
+| --- | --- | --- | --- |
+| killed | a read | 23, 39 | unchanged |
+| paused | a read | 190, 392 | unchanged |
+| killed | a write | 387, 588 | 14, 42 |
+| paused | a write | 484, 951 | 171, 337 |
+
+A member passes a write to the dead leader and says nothing, so the write waited for the next repeat, every 600 ms. A read, though, ends as soon as there is a leader. A write is now repeated when a small read has come back.
+Under load it is nearly always a write that is held up. What is left with a paused leader is that a third of all calls go to it, and wait 100 ms, until gRPC drops it after 15 s.
+
+## Tests
+
+- `TestASnapshotLacksNothingOfAMarkThatIsOnlyContinued` plays 10,000 histories of three coordinators, reverts, restarts and replays.
+- `etcd_outset_test.go` holds the store under nine kinds of change, and compares each kind of question with the same one after the read.
+- `lab check` draws `election`, on three members.
+
+**The stand-ins now name their stretch,** as real branches do. Without that, each coordinator's tips were apart for good, and each call named them. That also makes runs with two coordinators a little cheaper than the older ones.
