@@ -1,7 +1,7 @@
 package roster
 
 // An answer is exact only if two things hold. A read of the store that began after its question
-// arrived has ended before its first round. And the marks that it raised
+// arrived has ended, and has brought nothing that its rounds lacked (outset.go). And the marks that it raised
 // are in the store. A Footing follows one question through both.
 //
 // Only a store that fails makes an answer unverified. A question whose rounds turn out to have gone by the
@@ -104,19 +104,20 @@ func (r *sharedReading) wait(ctx context.Context) error {
 type Footing struct {
 	ledger *Ledger
 	// unread is nil if the store was read for it.
-	unread      *client.Unverified
-	began       *view
-	retractions uint64
+	unread *client.Unverified
+	// The rest are the ledger's as that read ended.
+	began               *view
+	retractions, breaks uint64
 }
 
 // Begin is for a question that has just arrived. It has the store read, and returns once that is done
-// or has failed. Use the ledger for the question only after it.
+// or has failed. To use the ledger for the question before then takes an Outset.
 func (l *Ledger) Begin(ctx context.Context) *Footing {
 	f := &Footing{ledger: l}
 	if l.mayLag() {
 		f.unread = l.readAfresh(ctx)
 	}
-	f.began, f.retractions = l.view.Load(), l.retractions.Load()
+	f.began, f.retractions, f.breaks = l.view.Load(), l.retractions.Load(), l.Breaks()
 	return f
 }
 
