@@ -30,3 +30,4 @@
 | [3710](3710-late-beats.md) | Late beats | |
 | [4050](4050-revisions-of-the-past.md) | A branch numbers the changes to its past |  |
 | [4051](4051-a-file-for-each-period.md) | Stored totals are a file for each period |  |
+| [4800](4800-rounds-ahead-of-the-read.md) | Rounds go ahead of the store's read |  |
