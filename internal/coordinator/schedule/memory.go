@@ -340,6 +340,9 @@ func (v *view) leave(slab, next *report.Slab) {
 		if r.Report != nil && r.Slab() == slab {
 			v.reports[number].Report = r.MovedTo(next)
 		}
+		if r.base != nil && r.base.Slab() == slab {
+			v.reports[number].base = r.base.MovedTo(next)
+		}
 	}
 }
 

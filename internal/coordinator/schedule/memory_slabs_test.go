@@ -6,6 +6,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/report"
 )
 
@@ -49,5 +50,34 @@ func TestAViewLeavesASlabOfWhichItNeedsOnlyPart(t *testing.T) {
 		if len(all) != 1 {
 			t.Errorf("%s: %d answers", name, len(all))
 		}
+	}
+}
+
+func TestASuccessorLeavesTheSlabOfItsBases(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	for range 64 {
+		w.add(100*time.Millisecond, 100_000, "west", 3000)
+	}
+	q, successor := Question{K: 10}, w.beside()
+	w.askCounting(t, q)
+	w.mirrorTo(t, successor, w.NewMirrorCursor(true, nil))
+	slab := weak.Make(successor.byWorth(w.now)[0].base(0).Slab())
+	if slab == (weak.Pointer[report.Slab]{}) {
+		t.Fatal("the bases are in no slab")
+	}
+	for i := 0; i < len(w.sites); i += 8 {
+		successor.takeAway(w.sites[i])
+	}
+	successor.askCounting(t, q)
+	runtime.GC()
+	if slab.Value() != nil {
+		t.Error("the bases of the branches that are away keep the slab in memory")
+	}
+	for _, s := range w.sites {
+		successor.bringBack(s)
+	}
+	if a, differences := successor.askCounting(t, q); a.Status != client.Exact || differences != len(w.sites) {
+		t.Errorf("the next answer is %s, with %d differences", a.Status, differences)
 	}
 }

@@ -417,16 +417,21 @@ func (v *view) measure() {
 	// Nearly all are of one slab, and a run of those is counted without the map.
 	slabs, run := map[*report.Slab]int{}, 0
 	var last *report.Slab
+	count := func(r *report.Report, bytes int) {
+		if r.Slab() != last {
+			slabs[last] += run
+			last, run = r.Slab(), 0
+		}
+		v.bytes, run = v.bytes+bytes, run+1
+	}
 	for _, r := range v.reports {
 		if r.Report != nil {
-			if r.Slab() != last {
-				slabs[last] += run
-				last, run = r.Slab(), 0
-			}
-			v.bytes, run = v.bytes+r.bytes, run+1
+			count(r.Report, r.bytes)
 		}
+	}
+	for _, r := range v.reports {
 		if r.base != nil {
-			v.bytes += r.base.Bytes()
+			count(r.base, r.base.Bytes())
 		}
 	}
 	slabs[last] += run

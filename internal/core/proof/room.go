@@ -5,9 +5,27 @@ import (
 	"slices"
 )
 
-// A Room hands out zeroed memory for packed values: so many bytes, and so many lists that refer to them.
+// A Room hands out zeroed memory.
 type Room interface {
+	// ForValues returns so many bytes for packed values, and so many lists that refer to them.
 	ForValues(bytes, lists int) ([]byte, []Values)
+	ForCeilings(n int) []Ceiling
+}
+
+// PackCeilingsIn is PackCeilings in a room. A long list has memory of its own.
+func PackCeilingsIn(room Room, ceilings []Ceiling) Ceilings {
+	if len(ceilings) == 0 || len(ceilings) > mostPlain {
+		return PackCeilings(ceilings)
+	}
+	return Ceilings{plain: append(room.ForCeilings(len(ceilings))[:0], ceilings...)}
+}
+
+// MovedTo returns the ceilings, out of any room that they were in, and in another.
+func (c Ceilings) MovedTo(room Room) Ceilings {
+	if c.packed != nil {
+		return c
+	}
+	return PackCeilingsIn(room, c.plain)
 }
 
 // MoveValues copies some values and their other counters into a room.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
@@ -53,14 +54,17 @@ type archivedCover struct {
 // Lists of numbers are raw: as their little-endian bytes, which gob only has to copy.
 type raw = []byte
 
-func fromRaw[N number](data raw) []N {
-	numbers := make([]N, len(data)/binary.Size(N(0)))
+func fromRaw[N number](data raw) []N { return appendRaw([]N{}, data) }
+
+func appendRaw[N number](list []N, data raw) []N {
+	had, n := len(list), len(data)/int(unsafe.Sizeof(N(0)))
+	list = slices.Grow(list, n)[:had+n]
 	if isLittleEndian {
-		copy(littleEndian(numbers), data)
+		copy(littleEndian(list[had:]), data)
 	} else {
-		_, _ = binary.Decode(data, binary.LittleEndian, numbers) // there are enough bytes
+		_, _ = binary.Decode(data, binary.LittleEndian, list[had:]) // there are enough bytes
 	}
-	return numbers
+	return list
 }
 
 func undated(s proof.Source) proof.Source {

@@ -170,6 +170,9 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	was, count, ok := item.LevelOf(base.Told().Threshold), carried.Len(), true
 	if count > 0 && len(d.Added)+len(d.AddedCells)+len(d.Changed) == 0 && d.Shift == 0 && made.threshold <= was {
 		made.packed, made.ceilingsDigest = carried, base.ceilingsDigest
+		if base.bare {
+			made.packed = carried.MovedTo((*Slab)(nil))
+		}
 	} else {
 		made.ceilings, ok = w.move(carried, was, made.threshold, d, bits)
 		count = len(made.ceilings)

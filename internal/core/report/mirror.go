@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -134,9 +135,11 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		encodings[i] = newSlotEncoding(s.Units, s.Priorities, nil)
 	}
 	bases, owned := make([]*Report, n), map[*proof.Names]bool{}
+	w, slab := newWorkspace(), NewSlab(min(head.Bases, n))
+	defer w.release()
 	var record []byte
+	var length [4]byte
 	for range head.Bases {
-		var length [4]byte
 		if _, err := io.ReadFull(from, length[:]); err != nil {
 			return nil, err
 		}
@@ -144,7 +147,7 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		if size > mostBaseBytes {
 			return nil, errBase
 		}
-		record = append(record[:0], make([]byte, size)...)
+		record = slices.Grow(record[:0], int(size))[:size]
 		if _, err := io.ReadFull(from, record); err != nil {
 			return nil, err
 		}
@@ -153,7 +156,7 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		if d.Bad {
 			return nil, errBase
 		}
-		r := readBase(d, names[shared])
+		r := w.readBase(d, names[shared], slab)
 		if d.Bad {
 			return nil, errBase
 		}
@@ -176,14 +179,14 @@ func (r *Report) matchesItsDigest() bool {
 			counters = counters.With(counter)
 		}
 	}
-	same := r.names.match(r.names)
+	same := match{{n: len(r.names.short)}}
 	d := &draft{
 		workspace: w, names: r.names, encoding: r.encoding, threshold: item.LevelOf(r.Threshold), cells: r.Cells, bits: r.Bits, size: r.size, lots: r.lots,
-		packed: r.Ceilings, ceilingsDigest: r.ceilingsDigest,
+		ceilingsDigest: r.ceilingsDigest,
 	}
 	d.columns, _ = w.carry(r, false, same, len(r.names.short), counters)
 	d.expect(r, same)
-	return d.seal().digest^d.firstSyndrome() == r.digest
+	return d.digest()^d.firstSyndrome() == r.digest
 }
 
 // below reads a number that must be under a limit.
@@ -196,36 +199,36 @@ func below(d *coding.Decoder, limit int) int {
 	return int(n)
 }
 
-func readBase(d *coding.Decoder, names *ShortNames) *Report {
+func (w *workspace) readBase(d *coding.Decoder, names *ShortNames, slab *Slab) *Report {
 	level := func() item.Level { return item.Level(below(d, item.Levels)) }
 	values := func() proof.Values {
 		packed := d.Bytes()
 		if len(packed) == 0 {
 			return proof.Values{}
 		}
-		values, whole := proof.PackedValues(names.Len(), append([]byte(nil), packed...))
+		values, whole := proof.PackedValues(names.Len(), packed)
 		if !whole {
 			d.Fail()
 		}
 		return values
 	}
-	r := &Report{names: names, digest: d.Uvarint(), lots: d.Uvarint()}
+	r := slab.newReport()
+	r.bare, r.names, r.digest, r.lots = true, names, d.Uvarint(), d.Uvarint()
 	r.Names, r.Snapshot = names.Names, Snapshot{Epoch: d.Uvarint(), Seq: d.Uvarint()}
 	r.Total, r.size, r.Bits = math.Float64frombits(d.Uvarint()), level(), below(d, item.FingerprintBits+1)
 	r.Threshold = level().Ceiling()
 	r.Cells = proof.Cells{Shift: uint8(below(d, item.FingerprintBits)), Cap: level()}
-	ceilings := fromRaw[proof.Ceiling](d.Bytes())
-	for i, c := range ceilings {
-		if c.Level() >= item.Levels || i > 0 && c.Fingerprint() <= ceilings[i-1].Fingerprint() {
-			d.Fail()
-			return r
-		}
+	w.carried = appendRaw(w.carried[:0], d.Bytes())
+	if !areCeilings(w.carried) {
+		d.Fail()
+		return r
 	}
-	r.Ceilings, r.ceilingsDigest = proof.PackCeilings(ceilings), xxh3.Hash(littleEndian(ceilings))
-	r.Values = values()
+	r.Ceilings, r.ceilingsDigest = proof.PackCeilingsIn(slab, w.carried), xxh3.Hash(littleEndian(w.carried))
+	own, also := values(), make([]proof.Values, 0, item.MaxColumns)
 	for range below(d, item.MaxColumns+1) {
-		r.Also = append(r.Also, values())
+		also = append(also, values())
 	}
+	r.Values, r.Also = proof.MoveValues(slab, own, also)
 	for range below(d, MaxNames+mostTwins) {
 		s := stray{slot: below(d, len(names.short)), witness: uint64(below(d, prime)), value: uint64(below(d, item.MaxValue+1))}
 		for i := range s.also {
@@ -237,6 +240,18 @@ func readBase(d *coding.Decoder, names *ShortNames) *Report {
 		d.Fail()
 	}
 	return r
+}
+
+// areCeilings reports whether their levels are on the scale, and their fingerprints strictly rise.
+func areCeilings(list []proof.Ceiling) bool {
+	var next item.Fingerprint
+	for _, c := range list {
+		if c.Level() >= item.Levels || c.Fingerprint() < next {
+			return false
+		}
+		next = c.Fingerprint() + 1
+	}
+	return true
 }
 
 // AsGuide returns a listing that still guides plans, but names no branch and so bounds none. It may be nil.

@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"math/rand/v2"
+	"reflect"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
@@ -17,7 +20,7 @@ func newStrangeWorld(seed uint64) *strangeWorld {
 	return &strangeWorld{Rand: rand.New(rand.NewPCG(seed, 3)), counts: [3]map[string]uint64{{}, {}, {}}, branch: NewReporter(secret, PageBytes)}
 }
 
-func written(t *testing.T, reports ...*Report) []byte {
+func written(t testing.TB, reports ...*Report) []byte {
 	t.Helper()
 	var sent bytes.Buffer
 	if err := WriteBases(&sent, reports); err != nil {
@@ -120,4 +123,57 @@ func TestADamagedBaseNeverSpoilsAReport(t *testing.T) {
 	if min(refused, harmless) == 0 {
 		t.Errorf("%d were refused and %d harmless", refused, harmless)
 	}
+}
+
+// usualReports returns those of a fleet's view, which are all alike, and the shop that has told them.
+func usualReports(b testing.TB, branches int) (all []*Report, s *shop) {
+	s, first := newShop(800), &Request{Ask: &wire.Ask{}}
+	s.names = proof.NewNames(slices.Clone(s.names.IDs()[:350]))
+	first.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 1000}, nil, NewRenamer(s.names).Whole(long))
+	return slices.Repeat([]*Report{exchange(b, s.branch, reporttest.NewTable(s.counts), first)[0].Report}, branches), s
+}
+
+// A piece of a slab stays in memory for as long as anything points into it.
+func TestNeitherTheNextReportNorAMovedBaseKeepsTheSlab(t *testing.T) {
+	t.Parallel()
+	reports, s := usualReports(t, 2*leastSlab)
+	bases, err := readBack(written(t, reports...), len(reports))
+	if err != nil {
+		t.Fatal(err)
+	}
+	last, r := bases[len(bases)-1], &Request{Ask: &wire.Ask{}}
+	r.AskForReport(&wire.ReportAsk{View: 1, MostCeilings: 1000}, last, NewRenamer(s.names).From(last))
+	kept := map[string]*Report{"the next": exchange(t, s.branch, reporttest.NewTable(s.counts), r)[0].Report, "the moved": last.MovedTo(nil)}
+	piece := weak.Make((*proof.Ceiling)(reflect.ValueOf(last.Ceilings).FieldByName("plain").UnsafePointer()))
+	runtime.GC()
+	if piece.Value() != nil {
+		t.Error("the bases' ceilings are still in memory")
+	}
+	for name, r := range kept {
+		if r.Ceilings.Len() == 0 || !slices.Equal(r.Ceilings.Unpack(), reports[0].Ceilings.Unpack()) {
+			t.Errorf("%s has other ceilings", name)
+		}
+	}
+}
+
+// BenchmarkMirroredViews times a standby's reading of one view, and one collection beside 100 of them.
+func BenchmarkMirroredViews(b *testing.B) {
+	const branches, views = 2400, 100
+	reports, _ := usualReports(b, branches)
+	sent := written(b, reports...)
+	var all [views][]*Report
+	for i := range all {
+		all[i], _ = readBack(sent, branches)
+	}
+	b.Run("read", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			all[i%views], _ = readBack(sent, branches)
+		}
+	})
+	b.Run("collect", func(b *testing.B) {
+		for b.Loop() {
+			runtime.GC()
+		}
+	})
+	runtime.KeepAlive(&all)
 }

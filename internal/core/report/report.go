@@ -52,7 +52,9 @@ type Report struct {
 	size item.Level
 	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
 	ownsNames bool
-	slab      *Slab
+	// bare means that it has come from another coordinator (mirror.go). Its ceilings too are then in its slab.
+	bare bool
+	slab *Slab
 }
 
 // IsBaseFor reports whether the branch's process of that epoch has probably kept the report.
@@ -223,17 +225,21 @@ type draft struct {
 	size   item.Level
 }
 
-// seal returns the report but for its values, with its digest before the first syndrome goes into that. It depends on the content alone, so two
-// ends that hold the same digest hold the same report, whatever was lost or repeated between them.
+// seal returns the report but for its values, with its digest before the first syndrome goes into that.
 func (d *draft) seal() *Report {
 	if d.packed.Len() == 0 {
 		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
 	}
 	r := d.slab.newReport()
 	r.names, r.encoding, r.size, r.ceilingsDigest = d.names, d.encoding, d.size, d.ceilingsDigest
-	r.lots = d.lots
+	r.lots, r.digest = d.lots, d.digest()
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
-	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
+	return r
+}
+
+// digest depends on the content alone, so two ends that hold the same digest hold the same report, whatever was lost or repeated between them.
+func (d *draft) digest() uint64 {
+	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), d.threshold.Ceiling(), uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
 	parts = append(parts, d.ceilingsDigest)
 	for counter, column := range d.also {
@@ -244,8 +250,7 @@ func (d *draft) seal() *Report {
 	if d.encoding.digest != 0 {
 		parts = append(parts, d.encoding.digest)
 	}
-	r.digest = xxh3.Hash(littleEndian(parts)) | 1
-	return r
+	return xxh3.Hash(littleEndian(parts)) | 1
 }
 
 type number interface{ uint64 | int32 | proof.Ceiling }

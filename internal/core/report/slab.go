@@ -3,6 +3,7 @@ package report
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fernway/treetop/internal/core/proof"
 )
@@ -11,7 +12,7 @@ import (
 //
 // A collection takes a miss of the processor's cache for each live object, and next to nothing for each byte. Most of a coordinator's
 // objects would be the parts of reports. Those of a round live and die together, so they are cut from a few large pieces.
-// Ceilings are not, since a report often shares them with the next.
+// Ceilings are not, since a report often shares them with the next. Only a bare base's are: most are replaced without having been used.
 //
 // One report keeps its neighbours in memory. So whoever keeps only some of a slab's for long must have them [Report.MovedTo] another.
 type Slab struct {
@@ -20,16 +21,17 @@ type Slab struct {
 	made     atomic.Int64
 	// mu guards what is left of the newest pieces. Making one can take milliseconds, and
 	// all cores read the same round. So whoever finds mu held takes memory of its own.
-	mu      sync.Mutex
-	reports []Report
-	lists   []proof.Values
-	data    []byte
+	mu       sync.Mutex
+	reports  []Report
+	lists    []proof.Values
+	data     []byte
+	ceilings []proof.Ceiling
 }
 
 const (
 	// leastSlab is the fewest reports that are worth a slab.
 	leastSlab = 32
-	// A piece has up to pieceReports reports, each with its ceilings, or the values of up to pieceValues, or pieceBytes of those.
+	// A piece has up to pieceReports reports, or the values or the ceilings of up to pieceValues, or pieceBytes of those.
 	pieceReports, pieceValues, pieceBytes = 16, 64, 128 << 10
 )
 
@@ -79,6 +81,16 @@ func (s *Slab) ForValues(bytes, lists int) ([]byte, []proof.Values) {
 	return cut(&s.data, bytes, min(cuts, pieceBytes/max(bytes, 1))), cut(&s.lists, lists, cuts)
 }
 
+// ForCeilings implements proof.Room.
+func (s *Slab) ForCeilings(n int) []proof.Ceiling {
+	bytes := n * int(unsafe.Sizeof(proof.Ceiling(0)))
+	if s == nil || bytes > pieceBytes/16 || !s.mu.TryLock() {
+		return make([]proof.Ceiling, n)
+	}
+	defer s.mu.Unlock()
+	return cut(&s.ceilings, n, min(pieceValues, s.expected-s.Len()+1, pieceBytes/max(bytes, 1)))
+}
+
 // Len returns how many reports have been cut from a slab that is not nil.
 func (s *Slab) Len() int { return int(s.made.Load()) }
 
@@ -91,5 +103,8 @@ func (r *Report) MovedTo(s *Slab) *Report {
 	*moved = *r
 	moved.slab = s
 	moved.Values, moved.Also = proof.MoveValues(s, r.Values, r.Also)
+	if r.bare {
+		moved.Ceilings = r.Ceilings.MovedTo(s)
+	}
 	return moved
 }
