@@ -3,6 +3,7 @@ package report
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -156,7 +157,7 @@ func TestNeitherTheNextReportNorAMovedBaseKeepsTheSlab(t *testing.T) {
 	}
 }
 
-// BenchmarkMirroredViews times a standby's reading of one view, and one collection beside 100 of them.
+// BenchmarkMirroredViews times the reading and the writing of one view, and one collection beside 100 of them.
 func BenchmarkMirroredViews(b *testing.B) {
 	const branches, views = 2400, 100
 	reports, _ := usualReports(b, branches)
@@ -168,6 +169,11 @@ func BenchmarkMirroredViews(b *testing.B) {
 	b.Run("read", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			all[i%views], _ = readBack(sent, branches)
+		}
+	})
+	b.Run("write", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			_ = WriteBases(io.Discard, all[i%views])
 		}
 	})
 	b.Run("collect", func(b *testing.B) {

@@ -218,7 +218,7 @@ func (d *draft) verify(told *wire.Difference, digest uint64) bool {
 	} else if sums[0] == d.firstSyndrome() {
 		return true
 	}
-	found, ok := mismatches(d.weighted(), sums)
+	found, ok := d.mismatches(d.weighted(), sums)
 	for _, m := range found {
 		d.doubt(m.at, plus(d.witnesses[m.at], over(m.by, d.values[m.at]+1)))
 	}

@@ -26,12 +26,12 @@ func TestSyndromesLocateAsManyMismatchesAsTheyHaveRoomFor(t *testing.T) {
 			want = append(want, mismatch{at, 1 + r.Uint64N(prime-1)})
 			theirs[at] = plus(ours[at], want[len(want)-1].by)
 		}
-		got, ok := mismatches(ours, syndromes(theirs, 1+2*room))
+		got, ok := new(workspace).mismatches(ours, syndromes(theirs, 1+2*room))
 		if ok != (len(want) <= room) || ok && !slices.Equal(got, want) {
 			t.Fatalf("with room for %d: got %v, %v, want %v", room, got, ok, want)
 		}
 	}
-	if got, ok := mismatches([]uint64{1, 0}, syndromes([]uint64{1, 1}, 5)); ok {
+	if got, ok := new(workspace).mismatches([]uint64{1, 0}, syndromes([]uint64{1, 1}, 5)); ok {
 		t.Errorf("a name that has no value is taken for a stranger's: %v", got)
 	}
 }

@@ -62,9 +62,9 @@ type mismatch struct {
 }
 
 // mismatches compares our list with the one that has some 2t+1 syndromes. It fails if they differ in over t places, or in one where we have 0.
-func mismatches(ours, theirs []uint64) (found []mismatch, ok bool) {
+func (w *workspace) mismatches(ours, theirs []uint64) (found []mismatch, ok bool) {
 	// Mostly there are none or few, and fewer syndromes are quicker to work out.
-	sums, terms := make([]uint64, 0, len(theirs)), slices.Clone(ours)
+	sums, terms := make([]uint64, 0, len(theirs)), w.clone(ours)
 	for n := min(3, len(theirs)); ; n = min(n+2+n/8*2, len(theirs)) {
 		j := len(sums)
 		for sums = moreSyndromes(sums, terms, n); j < n; j++ {

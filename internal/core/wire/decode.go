@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -56,9 +55,6 @@ func (d *decoder) begin(ofRequest bool, bytes int) {
 }
 
 func (d *decoder) merge(into proto.Message, id fieldID, n uint64, data []byte) error {
-	if mergeProducer(into, id, data) {
-		return nil
-	}
 	d.plain = appendRecords(d.plain[:0], id, n, data)
 	if d.limited {
 		if err := d.count(d.plain, into.ProtoReflect().Descriptor()); err != nil {
@@ -86,31 +82,6 @@ func (d *decoder) split(data []byte, number protowire.Number) ([][]byte, error) 
 		list[i] = slices.Clip(r.Bytes())
 	}
 	return list, nil
-}
-
-// mergeProducer reports whether it has merged the progress or the claim of one producer.
-// Most replies have those, and protobuf takes as long for a map as for all the rest.
-func mergeProducer(into proto.Message, id fieldID, data []byte) bool {
-	const key, batch, claim = 1<<3 | protowire.BytesType, 2<<3 | protowire.VarintType, 2<<3 | protowire.BytesType
-	if id != progressField && id != claimsField {
-		return false
-	}
-	r := coding.Decoder{Rest: data}
-	first, producer, second, n := protowire.Type(readByte(&r)), r.Bytes(), protowire.Type(readByte(&r)), r.Uvarint()
-	if r.Bad || first != key || !utf8.Valid(producer) {
-		return false
-	}
-	if s, ok := into.(*Standing); ok && s.Progress == nil && second == batch && len(r.Rest) == 0 {
-		s.Progress = map[string]uint64{string(producer): n}
-		return true
-	}
-	if t, ok := into.(*Tip); ok && t.Claims == nil && second == claim && uint64(len(r.Rest)) == n {
-		if c := (&Claim{}); Decode(r.Rest, c) == nil {
-			t.Claims = map[string]*Claim{string(producer): c}
-			return true
-		}
-	}
-	return false
 }
 
 type census struct{ fields, numbers int }

@@ -29,6 +29,7 @@ type deltaWriter struct {
 	// ids has those of the fields that the template lacks, which are so many.
 	ids, values []byte
 	added       int
+	numbers     []byte
 }
 
 func (w *deltaWriter) begin() {
@@ -77,6 +78,17 @@ func (w *deltaWriter) put(id fieldID, n uint64, data []byte) {
 		w.code(codeToggled)
 	}
 	old.advance()
+}
+
+// putNumbers takes a field that is a packed list, unless that is empty.
+func (w *deltaWriter) putNumbers(id fieldID, list []uint64) {
+	w.numbers = w.numbers[:0]
+	for _, n := range list {
+		w.numbers = binary.AppendUvarint(w.numbers, n)
+	}
+	if len(list) > 0 {
+		w.put(id, 0, w.numbers)
+	}
 }
 
 // end appends the delta.

@@ -60,6 +60,8 @@ type form uint8
 
 const (
 	asRecords form = iota
+	// A packed list of varints is written without protobuf.
+	asNumbers
 	as64Bits
 	as32Bits
 	asBool
@@ -134,6 +136,8 @@ func newLayout(m proto.Message, items, bulk string, inner ...string) *layout {
 				p.form, kind = plain.form, plain.Type
 			case f.IsList() && f.Kind() == protoreflect.BytesKind:
 				p.form = asList
+			case f.IsPacked() && f.Kind() == protoreflect.Uint64Kind:
+				p.form = asNumbers
 			}
 			p.id = newFieldID(in, f.Number(), kind)
 			l.ids[path], places = p.id, append(places, p)
@@ -218,6 +222,8 @@ func (l *layout) flatten(w *deltaWriter, message unsafe.Pointer) error {
 				if data := *(*[]byte)(at); len(data) > 0 {
 					w.put(p.id, 0, data)
 				}
+			case asNumbers:
+				w.putNumbers(p.id, *(*[]uint64)(at))
 			case asItems:
 				if n := len(*(*[]unsafe.Pointer)(at)); n > 0 {
 					w.put(p.id, uint64(n), nil)
@@ -254,9 +260,12 @@ func (p *place) marshal(w *deltaWriter, holder reflect.Value) error {
 }
 
 // Spares are the inner messages of one message, kept to be filled again.
-type spares [mostMessages]struct {
-	holder reflect.Value
-	at     unsafe.Pointer
+type spares struct {
+	messages [mostMessages]struct {
+		holder reflect.Value
+		at     unsafe.Pointer
+	}
+	producer
 }
 
 // take returns an empty message. If s is nil, that is a new one.
@@ -264,7 +273,7 @@ func (s *spares) take(l *layout, in uint8) unsafe.Pointer {
 	if s == nil {
 		return reflect.New(l.structs[in]).UnsafePointer()
 	}
-	spare := &s[in]
+	spare := &s.messages[in]
 	if spare.at == nil {
 		made := reflect.New(l.structs[in])
 		spare.holder, spare.at = made.Elem(), made.UnsafePointer()
@@ -296,8 +305,10 @@ func (l *layout) fill(message unsafe.Pointer, r *deltaReader, d *decoder, spare 
 		}
 		p := &places[0]
 		isList := p.form == asList && p.id.as(records) == id
-		if p.id != id && !isList || p.form == asRecords || len(places) == 1 {
-			err = d.merge(messageOf(l.holder(in, holder)), id, n, data)
+		if p.id != id && !isList || p.form <= asNumbers || len(places) == 1 {
+			if l != replyLayout || !spare.mergeProducer(holder, id, data) {
+				err = d.merge(messageOf(l.holder(in, holder)), id, n, data)
+			}
 			continue
 		}
 		d.fields++

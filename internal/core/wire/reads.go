@@ -1,7 +1,9 @@
 package wire
 
 import (
-	"unique"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -45,10 +47,21 @@ func (s *Selection) Item() item.Selection {
 	}
 }
 
-// shared returns one copy of a text for all the replies of a round. They are then compared without reading it.
+// recentTexts has a text for each hash. Package unique would take several times as long, and forget them at each collection.
+var recentTexts [512]atomic.Pointer[string]
+
+// shared mostly returns one copy of a text for all the replies of a round. They are then compared without reading it.
 func shared(text []byte) string {
 	if len(text) == 0 {
 		return ""
 	}
-	return unique.Make(string(text)).Value()
+	recent := &recentTexts[xxh3.Hash(text)%uint64(len(recentTexts))]
+	if known := recent.Load(); known != nil && *known == string(text) {
+		return *known
+	}
+	made := string(text)
+	if len(made) <= item.MaxKeyBytes {
+		recent.Store(&made)
+	}
+	return made
 }

@@ -61,7 +61,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *scratch) release() {
 	s.r.Rest = nil
-	if cap(s.coded)+cap(s.w.values)+cap(s.plain) <= 128<<10 {
+	if cap(s.coded)+cap(s.w.values)+cap(s.w.numbers)+cap(s.plain) <= 128<<10 {
 		scratches.Put(s)
 	}
 }
@@ -255,7 +255,7 @@ type Room struct {
 	parts []spares
 }
 
-// ReadInto is Read for a reply that holds only until the room is used again. So do its parts, and the
+// ReadInto is Read for a reply that holds only until the room is used again. So do its parts, its tip's claims, and the
 // inner messages that docs/internals/wire.md lists. Any other message, bytes, list or map in them may be kept.
 func (x *Exchange) ReadInto(page []byte, room *Room) (*Reply, error) {
 	room.Reply = Reply{Parts: room.Reply.Parts[:0]}

@@ -351,13 +351,15 @@ func BenchmarkShorthand(b *testing.B) {
 		d.carry(d.next(1000, "/img/"))
 	}
 	request, reply := d.next(1000, "/img/")
+	request.GetReads().LingeringPins = []uint64{900, 950}
 	body, exchange, _ := d.caller.Ask(request)
 	page := must(must(d.callee.Hear(body, &Request{})).Write(reply))
 	exchange.Drop()
 	b.Run("coordinator", func(b *testing.B) {
+		room := new(Room)
 		for b.Loop() {
 			_, exchange, _ := d.caller.Ask(request)
-			must(0, exchange.Read(page, &Reply{}))
+			must(exchange.ReadInto(page, room))
 			exchange.Drop()
 		}
 	})
