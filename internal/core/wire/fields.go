@@ -305,7 +305,7 @@ func (l *layout) fill(message unsafe.Pointer, r *deltaReader, d *decoder, spare 
 		}
 		p := &places[0]
 		isList := p.form == asList && p.id.as(records) == id
-		if p.id != id && !isList || p.form <= asNumbers || len(places) == 1 {
+		if p.id != id && !isList || p.form == asRecords || p.form == asNumbers || len(places) == 1 {
 			if l != replyLayout || !spare.mergeProducer(holder, id, data) {
 				err = d.merge(messageOf(l.holder(in, holder)), id, n, data)
 			}
