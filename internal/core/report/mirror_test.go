@@ -65,6 +65,38 @@ func TestEveryReportServesAsABaseOnceItIsMirrored(t *testing.T) {
 	}
 }
 
+// Reports of many sizes lie side by side in the slab, and some are then moved to another.
+func TestBasesInASlabServeAsTheirReportsWould(t *testing.T) {
+	t.Parallel()
+	worlds, bases := make([]*strangeWorld, 3*leastSlab), make([]*Report, 3*leastSlab)
+	for step := range 4 {
+		for i, base := range bases {
+			if step == 0 {
+				worlds[i] = newStrangeWorld(uint64(i))
+			}
+			w := worlds[i]
+			w.grow(pick(w.Rand, 0, 0, 30, 200))
+			renaming := NewRenamer(w.names()).Whole(Form{pick(w.Rand, 7, 9), 5, uint32(i)})
+			if base != nil {
+				renaming = NewRenamer(pick(w.Rand, base.Names, w.names())).From(base)
+			}
+			reply, told := w.report(t, base, renaming, pick[item.CounterSet](w.Rand, 0, 0b110))
+			if base != nil && told.FromNothing {
+				t.Fatal("the branch did not find the base")
+			}
+			bases[i] = reply.Report
+		}
+		var err error
+		bases, err = readBack(written(t, bases...), len(bases))
+		if err != nil || slices.ContainsFunc(bases, func(r *Report) bool { return r == nil || r.Slab() == nil }) {
+			t.Fatalf("some base is lost, or in no slab: %v", err)
+		}
+		for i, next := 0, NewSlab(len(bases)/2); i < len(bases); i += 2 {
+			bases[i] = bases[i].MovedTo(next)
+		}
+	}
+}
+
 func TestAMirroredReportBoundsNoBranch(t *testing.T) {
 	t.Parallel()
 	w := newStrangeWorld(1)
