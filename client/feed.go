@@ -125,6 +125,13 @@ func (c *Client) ReportDoubtingFeed(ctx context.Context, name, sender, problem s
 	return err
 }
 
+// ReportRefusedFeed is ReportWaitingFeed for a program whose token the branch refuses. It must run on
+// the branch's machine: as root, as the branch's user or in the group treetop-spool.
+func (c *Client) ReportRefusedFeed(ctx context.Context, name, sender, problem string) error {
+	query := url.Values{"sender": {sender}, "problem": {problem[:min(len(problem), MaxFeedText)]}}
+	return c.callBranch(ctx, http.MethodPut, "/v1/refusals/"+segment(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))
+}
+
 // RetireWaitingFeed ends the wait that a sender has reported, and retires its feed if that has never caught up.
 func (c *Client) RetireWaitingFeed(ctx context.Context, name, sender string) error {
 	query := url.Values{"waiting": {sender}}

@@ -42,6 +42,36 @@ func TestAKillDuringADownloadLeavesTheCountersPartlyCounted(t *testing.T) {
 	}
 }
 
+func TestAKillOfSquidWithSeveralWorkersLeavesTheCountersPartlyCounted(t *testing.T) {
+	t.Parallel()
+	if withOwnMounts(t) {
+		return
+	}
+	for name, c := range map[string]struct {
+		end      func(*shop)
+		isMarked bool
+	}{
+		"stopped":        {func(s *shop) { s.start("squid") }, false},
+		"killed":         {func(s *shop) { s.kill("squid"); s.start("squid") }, true},
+		"workers killed": {func(s *shop) { s.killWorkers("(squid-"); s.awaitVouching() }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := openSquidWithWorkers(t)
+			conn, err := net.Dial("tcp", s.address())
+			s.must(err)
+			defer conn.Close()
+			fmt.Fprint(conn, "GET http://shop.example/film HTTP/1.0\r\n\r\n")
+			_, err = io.CopyN(io.Discard, conn, takenOfFilm)
+			s.must(err)
+			s.awaitVouching()
+			c.end(s)
+			s.expectCounted(s.serve("after", 10))
+			s.awaitVouching()
+			s.expectMarked(c.isMarked)
+		})
+	}
+}
+
 // Nothing starts nginx again, and the request has no reply yet.
 func TestAKillOfNginxWhileARequestWaitsLeavesTheCountersPartlyCounted(t *testing.T) {
 	t.Parallel()

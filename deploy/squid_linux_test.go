@@ -289,11 +289,8 @@ func TestEmptyConnectionsMakeUpForNoLoss(t *testing.T) {
 	s.expectGap()
 }
 
-func TestSeveralWorkersOfSquidAreComparedTogether(t *testing.T) {
-	t.Parallel()
-	if withOwnMounts(t) {
-		return
-	}
+// openSquidWithWorkers is for a test that has its own mounts.
+func openSquidWithWorkers(t *testing.T) *shop {
 	s := newShop(t, "squid")
 	// Squid's workers talk through sockets in a folder that no setting moves.
 	for _, line := range []string{"mount -t tmpfs none /dev/shm", "mount -t tmpfs none /run", "mkdir -m 777 /run/squid"} {
@@ -302,17 +299,23 @@ func TestSeveralWorkersOfSquidAreComparedTogether(t *testing.T) {
 	s.squidsMode, s.keeperEvery = "--foreground", 50*time.Millisecond // Squid 5 is then asked each 1.2 s
 	s.write("/etc/squid/conf.d/workers.conf", "workers 3\n")
 	s.open()
-	var visits []*visit
-	killWorker := func() {
-		kids := strings.Fields(read(t, fmt.Sprintf("/proc/%d/task/%[1]d/children", s.running["squid"].pid)))
-		for _, kid := range kids {
-			if strings.Contains(read(t, "/proc/"+kid+"/cmdline"), "(squid-1)") {
-				s.must(s.shell("kill -KILL " + kid))
-				return
-			}
-		}
-		t.Fatal("there is no first worker among", kids)
+	return s
+}
+
+// killWorkers kills those of Squid's children whose commands have a text.
+func (s *shop) killWorkers(text string) {
+	kids := strings.Fields(read(s.T, fmt.Sprintf("/proc/%d/task/%[1]d/children", s.running["squid"].pid)))
+	kids = slices.DeleteFunc(kids, func(kid string) bool { return !strings.Contains(read(s.T, "/proc/"+kid+"/cmdline"), text) })
+	s.must(s.shell("kill -KILL " + strings.Join(kids, " ")))
+}
+
+func TestSeveralWorkersOfSquidAreComparedTogether(t *testing.T) {
+	t.Parallel()
+	if withOwnMounts(t) {
+		return
 	}
+	s := openSquidWithWorkers(t)
+	var visits []*visit
 	for i, event := range []func(){func() {}, func() { s.signal("squid", syscall.SIGHUP) }, func() { s.start("squid") }} {
 		v := s.visit(fmt.Sprint("during", i), 1000)
 		s.awaitVouching()
@@ -322,7 +325,7 @@ func TestSeveralWorkersOfSquidAreComparedTogether(t *testing.T) {
 		visits = append(visits, v)
 	}
 	s.expectVouched(visits...)
-	killWorker()
+	s.killWorkers("(squid-1)")
 	s.expectVouched(s.serve("after", 300))
 	s.write(earlyConf, bypass)
 	s.start("squid")

@@ -10,16 +10,23 @@ service:
 pipeline:
   inputs:
     - name: tail
-      path: /var/log/nginx/access.log
-      # It reads on in a rotated file for so many seconds, but forgets that file when it stops: have it run during a rotation.
-      # Do not name the rotated file above, or it is read twice.
-      rotate_wait: 21600
+      # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
+      # If that file has been imported, gzip it before you first use this list. Otherwise its time is a gap.
+      path: /var/log/nginx/access.log,/var/log/nginx/access.log.1
+      # It reads a rotated file again after so many seconds, and after a restart. Its lines still count once.
+      rotate_wait: 2764800
       read_from_head: true
       db: /var/lib/fluent-bit/treetop.db
       storage.type: filesystem
       buffer_max_size: 1M
       path_key: file
       offset_key: treetop_offset
+  filters:
+    # A line that is read again after a rotation must come under the same name, with its fields in the same order.
+    - name: modify
+      match: "*"
+      set: file /var/log/nginx/access.log
+      move_to_start: file
   outputs:
     - name: http
       match: "*"

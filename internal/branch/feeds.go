@@ -310,10 +310,19 @@ func (t *feedTeller) tell(f *feeds, gaps []window.Gap, question bool) *wire.Feed
 	return told
 }
 
+// parseFeed reads whose a report is, and what holds that feed up.
+func parseFeed(query *httpapi.Query, name string) (_ feedID, problem string) {
+	problem, sender := query.Text("problem"), query.Text("sender")
+	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
+		query.Failf("%v", err)
+	}
+	return feedID{name, sender}, strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
+}
+
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
-	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
-	log, waits, ago := query.Bool("log"), query.Bool("waits"), time.Duration(0)
+	id, problem := parseFeed(query, name)
+	caughtUp, log, waits, ago := query.Bool("caught_up"), query.Bool("log"), query.Bool("waits"), time.Duration(0)
 	if asOf := query.Time("as_of"); !asOf.IsZero() {
 		ago = max(n.feeds.now().Sub(asOf), 0) // both are by the wall clock, which may be wrong
 	}
@@ -321,20 +330,16 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	if since := query.Time("doubted_since"); !since.IsZero() {
 		doubted = max(since.Unix(), 1)
 	}
-	if err := cmp.Or(checkFeedName(name), checkFeedName(cmp.Or(sender, name))); err != nil {
-		query.Failf("%v", err)
-	}
 	if err := query.Err(); err != nil {
 		return err
 	}
-	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
 	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
 	if caughtUp && log {
-		if err := n.giveUpDoubts(r.Context(), n.feeds.doubtedBefore(feedID{name, sender})); err != nil {
+		if err := n.giveUpDoubts(r.Context(), n.feeds.doubtedBefore(id)); err != nil {
 			return err
 		}
 	}
-	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, waits, problem, ago, doubted}); err != nil {
+	if err := n.feeds.report(id, feedReport{n.store.Now(), log, caughtUp, waits, problem, ago, doubted}); err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)

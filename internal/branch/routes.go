@@ -16,6 +16,7 @@ func (n *Node) addRoutes() {
 	n.http.Handle("GET /v1/shippers/{name...}", httpapi.Ingest, n.serveNamesakes)
 	n.http.Handle("PUT /v1/feeds/{name...}", httpapi.Ingest, n.serveFeed)
 	n.http.Handle("DELETE /v1/feeds/{name...}", httpapi.Ingest, n.serveRetireFeed)
+	n.http.HandleTrusted("PUT /v1/refusals/{name...}", shippersGroup, n.serveRefusal)
 	n.http.Handle("GET /v1/imports", httpapi.Ingest, httpapi.NoParameters(n.serveImports))
 	n.http.Handle("PUT /v1/imports/{name}", httpapi.Ingest, httpapi.NoParameters(n.serveImportPlan))
 	n.http.Handle("GET /v1/backup", httpapi.Admin, n.serveBackup)

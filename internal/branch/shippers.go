@@ -2,14 +2,33 @@ package branch
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // shipperPatience is how long after a start questions wait for a shipper. One that runs calls well within that.
 const shipperPatience = 15 * time.Second
+
+// shippersGroup is that of the package's shippers. Its members can write to the spools, so they are trusted with counts already.
+const shippersGroup = "treetop-spool"
+
+// serveRefusal has the branch await the log of a shipper on its machine whose token it has refused.
+func (n *Node) serveRefusal(w http.ResponseWriter, r *http.Request) error {
+	query, name := httpapi.ParseQuery(r), r.PathValue("name")
+	id, problem := parseFeed(query, name)
+	if err := query.Err(); err != nil {
+		return err
+	}
+	if err := n.feeds.report(id, feedReport{at: n.store.Now(), log: true, waits: true, problem: problem}); err != nil {
+		return err
+	}
+	n.feeds.pass(n.store)
+	return httpapi.WriteJSON(w, struct{}{})
+}
 
 // shippers holds questions back after a start, until the shipper of each feed has sent a batch. The disk may have
 // come back old, and if no coordinator saw what it lacks, only a producer's skip can show that.

@@ -1,9 +1,11 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +17,10 @@ import (
 // shipper that has stopped or is stuck from a shop that is closed.
 type feed struct {
 	urgent chan struct{}
+	// reporting is held during a report, so that an older one cannot undo it. It is taken before mu.
+	reporting sync.Mutex
+	// toldDoubted is the doubtedSince that the branch last took. reporting guards it.
+	toldDoubted int64
 
 	mu       sync.Mutex
 	caughtUp time.Time // the branch has every line that the log had then; each report clears it
@@ -86,10 +92,39 @@ func (f *feed) hinder(problem string) {
 
 // report tells the branch once. It needs no retry, since the next report is soon.
 func (s *shipper) report(ctx context.Context) {
+	s.feed.reporting.Lock()
+	defer s.feed.reporting.Unlock()
+	_ = s.sendReport(ctx, 0)
+}
+
+// reportDoubts returns nil once the branch knows of the doubted lines in the batches that are yet to be sent.
+// Call it before each of those, since the shipper may die just after one and never report again.
+func (s *shipper) reportDoubts(ctx context.Context) error {
+	st := s.outbox.current()
+	if st.Offered >= st.LastDoubted {
+		return nil
+	}
+	s.feed.reporting.Lock()
+	defer s.feed.reporting.Unlock()
+	if told := s.feed.toldDoubted; told != 0 && told <= st.DoubtedSince {
+		return nil
+	} else if err := s.sendReport(ctx, st.DoubtedSince); !client.Permanent(err) {
+		return err
+	}
+	return nil // a branch of an earlier release keeps no doubts
+}
+
+// sendReport adds that lines are doubted from a Unix time on, unless that is 0. The caller holds reporting.
+func (s *shipper) sendReport(ctx context.Context, since int64) error {
 	f := &s.feed
 	f.mu.Lock()
-	caughtUp, problem, waitsFor, doubtedSince := f.caughtUp, f.problem, f.waitsFor, timeOf(f.doubtedSince)
-	f.caughtUp, f.told, f.toldWait = time.Time{}, !caughtUp.IsZero(), waitsFor != ""
+	hasAdvice := f.waitsFor != ""
+	if since != 0 {
+		f.caughtUp, f.waitsFor, f.waitedAt = time.Time{}, cmp.Or(f.waitsFor, errStillDoubted.Error()), time.Now()
+		f.doubtedSince = min(since, cmp.Or(f.doubtedSince, since))
+	}
+	caughtUp, problem, waitsFor, doubtedSince := f.caughtUp, f.problem, f.waitsFor, f.doubtedSince
+	f.caughtUp, f.told, f.toldWait = time.Time{}, !caughtUp.IsZero(), hasAdvice
 	select {
 	case <-f.urgent:
 	default:
@@ -99,7 +134,7 @@ func (s *shipper) report(ctx context.Context) {
 	defer cancel()
 	var err error
 	if sender := s.outbox.current().Sender; waitsFor != "" {
-		err = s.Client.ReportDoubtingFeed(ctx, s.Name, sender, waitsFor, doubtedSince)
+		err = s.Client.ReportDoubtingFeed(ctx, s.Name, sender, waitsFor, timeOf(doubtedSince))
 	} else {
 		_, err = s.Client.ReportLogFeed(ctx, s.Name, sender, caughtUp, problem)
 	}
@@ -108,11 +143,16 @@ func (s *shipper) report(ctx context.Context) {
 	} else if err != nil {
 		f.hinder(problem)
 	}
+	f.toldDoubted = 0
+	if err == nil {
+		f.toldDoubted = doubtedSince
+	}
+	return err
 }
 
 // reportRefusal has the branch await the log of a shipper that is ending for what only a person can
 // mend, as it does while one waits for a flag. Nothing else would tell a branch that is down,
-// so it keeps trying, unless the run is with Once. It returns the shipper's error.
+// so it keeps trying. It returns the shipper's error.
 func reportRefusal(ctx context.Context, config Config, sender string, err error) error {
 	if !isFinal(err) && !isWait(err) || errors.As(err, new(stray)) {
 		return err
@@ -124,10 +164,13 @@ func reportRefusal(ctx context.Context, config Config, sender string, err error)
 	for isFirst := true; ; isFirst = false {
 		attempt, cancel := context.WithTimeout(ctx, client.FeedEvery)
 		failure := config.Client.ReportWaitingFeed(attempt, config.Name, sender, firstLine(err))
+		if p, ok := errors.AsType[*client.Problem](failure); ok && (p.Status == http.StatusUnauthorized || p.Status == http.StatusForbidden) {
+			failure = config.Client.ReportRefusedFeed(attempt, config.Name, sender, firstLine(err))
+		}
 		cancel()
 		if failure == nil {
 			break
-		} else if config.Once || client.Permanent(failure) || ctx.Err() != nil {
+		} else if client.Permanent(failure) || ctx.Err() != nil {
 			return err
 		} else if isFirst {
 			config.Logger.Error("cannot ship the log, and will stop once the branch has been told", "why", err, "error", failure)

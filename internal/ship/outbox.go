@@ -242,6 +242,12 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 	if o.state.Position.Followed != nil {
 		next.LastFollowed = next.Last
 	}
+	if since := cmp.Or(next.Position.Held.DoubtedSince, o.state.Position.Held.DoubtedSince); since != 0 {
+		if next.Offered < next.LastDoubted {
+			since = min(since, next.DoubtedSince)
+		}
+		next.LastDoubted, next.DoubtedSince = next.Last, since
+	}
 	if err := o.append(o.state.Last+1, frames); err != nil {
 		return o.unwritten(err)
 	}

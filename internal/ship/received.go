@@ -75,7 +75,7 @@ func (r *reader) receive() (c chunk, err error) {
 	}
 	requests, more := r.Inbox.Take()
 	timeOfLine := r.lineTimer()
-	sorted, err := r.memory.Sort(requests, r.at.Received, timeOfLine)
+	sorted, err := r.memory.Sort(requests, r.at.Received, r.at.past(), timeOfLine)
 	if err != nil {
 		r.Inbox.Answer(false)
 		return c, r.outbox.unwritten(err)
@@ -109,6 +109,9 @@ func (r *reader) receive() (c chunk, err error) {
 			r.backlogUntil = time.Now().Add(sendersPause)
 		}
 	}
+	if sorted.IsRereading {
+		r.at.Reread, r.backlogUntil = new(sorted.Past.Reread), time.Now().Add(sendersPause)
+	}
 	if awaitsLines := r.checkOffsets(sorted, timeOfLine); awaitsLines || time.Now().Before(r.backlogUntil) {
 		c.stalled = errSendersBehind
 	}
@@ -119,6 +122,10 @@ func (r *reader) receive() (c chunk, err error) {
 		return c, needsFlag{doubted{cmp.Or(r.whyDoubted, errStillDoubted), r.at.Held.DoubtedSince}}
 	}
 	return c, nil
+}
+
+func (at position) past() receive.Past {
+	return receive.Past{Runs: *cmp.Or(at.Runs, new(receive.Runs)), Reread: *cmp.Or(at.Reread, new(receive.Runs)), UnknownUntil: at.UnknownUntil}
 }
 
 // lineTimer reads the times of single lines, in any order.
@@ -137,10 +144,6 @@ func (r *reader) lineTimer() receive.TimeOf {
 // checkOffsets notes which lines of the senders' logs have come, and reports whether any before them are awaited.
 // Those become a gap once the senders have had time to retry, and have sent their backlogs.
 func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) (awaitsLines bool) {
-	var runs receive.Runs
-	if r.at.Runs != nil {
-		runs = *r.at.Runs
-	}
 	now := time.Now()
 	wasAway := now.Sub(r.offsetsChecked) > sendersPause/2 // so it has taken no retries
 	hasBacklog := len(sorted.New) > 0 && now.Before(r.backlogUntil)
@@ -148,7 +151,10 @@ func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) 
 		r.holesUntil = now.Add(sendersPause)
 	}
 	r.offsetsChecked = now
-	runs, lost := runs.With(sorted, timeOfLine, now)
+	runs, lost := sorted.Past.Runs.With(sorted, timeOfLine, now)
+	if since, found := runs.CountedTwice(sorted); found {
+		r.addGapBetween(max(since-disorder, 0), now.Unix(), forgottenGap)
+	}
 	if now.After(r.holesUntil) {
 		var old []receive.Hole
 		runs, old = runs.GiveUp(sendersPause, now)
@@ -221,6 +227,12 @@ func (r *reader) openMemory() error {
 	if !r.at.Receives {
 		// 0.2.0 knows only Yielded. Given a log, it then starts at the end with a gap, and counts nothing twice.
 		r.at.Receives, r.at.Yielded, r.at.Began = true, true, time.Now().Unix()
+	}
+	if r.at.UnknownUntil == 0 {
+		r.at.UnknownUntil = -1
+		if r.at.Received.Records > 0 {
+			r.at.UnknownUntil = max(min(r.outbox.current().Latest, time.Now().Unix()), 1)
+		}
 	}
 	if isWhole {
 		r.memory, r.backlogUntil = memory, time.Now().Add(sendersPause)

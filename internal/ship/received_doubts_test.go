@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -176,6 +178,50 @@ func TestTheBranchIsToldOfDoubtedLines(t *testing.T) {
 			s.expectDoubts(s.read())
 		}
 	})(t)
+}
+
+// A roundTripFunc is a transport.
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestNoDoubtedBatchIsSentBeforeTheBranchKnowsOfItsDoubts(t *testing.T) {
+	for _, isGivenUp := range []bool{false, true} {
+		inBubble(func(t *testing.T) {
+			s := &orderedSender{world: receivingWorld(t)}
+			s.must(s.deliver(s.forwarded("-", 40)))
+			s.expectExact()
+			s.expectError(s.deliver(s.forwarded("one.example", 50)), "")
+			if isGivenUp { // its gap follows in a later batch
+				s.config.Rules.LogFormats = []string{strings.Replace(unlabelledFormat, "$host", `"$host"`, 1)}
+			}
+			var isTold, isCutOff bool
+			var err error
+			s.config.Client, err = client.New(client.Config{Servers: []string{"http://branch"}, Transport: roundTripFunc(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Query().Has("doubted_since") {
+					if isCutOff {
+						return nil, errors.New("the report is lost")
+					}
+					isTold = true
+				}
+				return s.modelBranch.RoundTrip(r)
+			})})
+			s.must(err)
+			s.restartReceiver()
+			_ = s.read() // it may wait for a flag
+			before := fmt.Sprint(s.counted())
+			isCutOff = true
+			if err := s.ship.sender.flush(t.Context()); err == nil || fmt.Sprint(s.counted()) != before {
+				t.Fatalf("with no report, the branch has %v (%v)", s.counted(), err)
+			}
+			isCutOff = false
+			s.must(s.ship.sender.flush(t.Context()))
+			s.expectCounted()
+			if !isTold {
+				t.Error("the branch was not told")
+			}
+		})(t)
+	}
 }
 
 func TestAVisitorsWholeURLsMakeNoGap(t *testing.T) {

@@ -117,6 +117,9 @@ func (s *sender) sendNext(ctx context.Context) error {
 	if err := s.leaveOutImported(s.outbox.current()); err != nil {
 		return err
 	}
+	if err := s.reportDoubts(ctx); err != nil {
+		return err
+	}
 	err := s.outbox.update(func(next *sending) {
 		next.Offered++
 		if n := len(next.Counters); n == 0 || !slices.Equal(next.Counters[n-1].Names, s.branch.Counters) {

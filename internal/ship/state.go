@@ -47,6 +47,9 @@ type state struct {
 	// These two span the batches that may have counts by client or agent, or are 0.
 	FirstPersonal uint64 `json:"first_personal,omitzero"`
 	LastPersonal  uint64 `json:"last_personal,omitzero"`
+	// LastDoubted is the newest batch that has doubted lines, or settles them. The oldest that were unsent then are from the Unix time DoubtedSince.
+	LastDoubted  uint64 `json:"last_doubted,omitzero"`
+	DoubtedSince int64  `json:"doubted_since,omitzero"`
 	// Position is where the lines of those batches end.
 	Position position `json:"position"`
 }
@@ -101,6 +104,9 @@ type position struct {
 	Received receive.Position `json:"received,omitzero"`
 	// Runs say which offsets of the senders' logs have come.
 	Runs *receive.Runs `json:"runs,omitzero"`
+	// Reread and UnknownUntil are as in receive.Past. The latter is 0 until this release has opened the sums.
+	Reread       *receive.Runs `json:"reread,omitzero"`
+	UnknownUntil int64         `json:"unknown_until,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
 	// FirstLine is the Unix time at which any other followed log starts, unless that is in an imported file.

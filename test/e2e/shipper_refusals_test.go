@@ -5,8 +5,10 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,30 +99,50 @@ func TestASecondStartUnderAnotherPathLeavesNoWait(t *testing.T) {
 }
 
 func TestARunWithOnceThatIsRefusedWhileItsBranchIsDownLeavesAMark(t *testing.T) {
-	if knownbug.Open(t, 4508, "exact without the refused log") {
-		return
-	}
 	s, _ := newTwoFollowedShop(t)
 	s.shop.stop()
 	s.follower.Dir, s.follower.Name, s.follower.Once = s.spool.Dir, "turned-away", true
-	s.wantFailure(s.follower, "in use by another shipper")
+	var tried atomic.Bool
+	s.follower.Client = must(client.New(client.Config{Servers: []string{s.shop.url}, Transport: failureNoter{&tried}}))(t)
+	ended := s.start(s.follower)
+	s.eventually(func() error {
+		if !tried.Load() {
+			return errors.New("the shipper has yet to find its branch down")
+		}
+		return nil
+	})
 	s.branchAtOneAddress("b1", len(item.DefaultCounters()))
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "in use by another shipper") {
+		t.Fatalf("the shipper ended with %v", err)
+	}
 	s.wantMarkOfRefusal()
 }
 
-func TestAShipperWhoseTokenIsRefusedLeavesAMark(t *testing.T) {
-	if knownbug.Open(t, 4508, "exact without the refused log") {
-		return
+// A failureNoter is a transport that notes whether a call has failed.
+type failureNoter struct{ failed *atomic.Bool }
+
+func (n failureNoter) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply, err := http.DefaultTransport.RoundTrip(r)
+	if err != nil {
+		n.failed.Store(true)
 	}
+	return reply, err
+}
+
+func TestAShipperWhoseTokenIsRefusedLeavesAMark(t *testing.T) {
 	s := newTwoLogShop(t, "own.log")
 	s.follower.Name = "turned-away"
 	s.shop.stop()
-	must(httpapi.AddToken(s.path("tokens"), httpapi.Token{Name: "shipper", Rights: []httpapi.Right{httpapi.Ingest}}))(t)
+	token := must(httpapi.AddToken(s.path("tokens"), httpapi.Token{Name: "shipper", Rights: []httpapi.Right{httpapi.Ingest}}))(t)
 	s.shop = s.branch("b1", func(c *branch.Config) { c.HTTP.Tokens = s.path("tokens") })
 	s.serve(time.Now(), "/a", s.follower)
 	s.follower.Client, s.follower.Once = must(client.New(client.Config{Servers: []string{s.shop.url}, Token: "wrong"}))(t), true
 	s.wantFailure(s.follower, "token")
 	s.wantMarkOfRefusal()
+
+	s.follower.Client = must(client.New(client.Config{Servers: []string{s.shop.url}, Token: token}))(t)
+	s.check(<-s.start(s.follower))
+	s.hq.awaitSummary("by=requests", "exact shop/a=1")
 }
 
 // wantMarkOfRefusal waits for an answer that names the refused log, or is exact.

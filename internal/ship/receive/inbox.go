@@ -1,7 +1,7 @@
 // Package receive takes a log's records over HTTP, from Vector, Fluent Bit, OpenTelemetry or any
 // other program, and hands them to a shipper as lines.
 //
-//	http.go -> decode.go, offset.go, otlp.go -> inbox.go -> the shipper's reader, which asks repeats.go and runs.go
+//	http.go -> decode.go, offset.go, otlp.go -> inbox.go -> the shipper's reader, which asks repeats.go, reread.go and runs.go
 //
 // A request is answered once the shipper has committed its lines to the outbox, with their sums.
 // So after any crash, a retry either is known for one or has never counted.

@@ -50,7 +50,7 @@ func TestARecordThatIsReadAgainIsARepeatInEveryForm(t *testing.T) {
 			}{{"1", 1}, {"1", 0}, {"2", 1}} {
 				body := strings.NewReplacer("STAMP", fmt.Sprint(stamp), "SECOND", c.second, "NAME", name).Replace(form)
 				header := http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {fmt.Sprint(stamp)}}
-				sorted, err := m.Sort([]*Request{newRequest(header, []byte(body), "", decode)}, at, parsedTime)
+				sorted, err := m.Sort([]*Request{newRequest(header, []byte(body), "", decode)}, at, Past{}, parsedTime)
 				if n := bytes.Count(sorted.New, []byte{'\n'}); err != nil || n != c.wantNew {
 					t.Errorf("%s gives %d new lines, %v", body, n, err)
 				}

@@ -161,9 +161,13 @@ type Sorted struct {
 	Repeats  int
 	// HasForgotten means that New has a record which came long ago, and so probably others.
 	HasForgotten bool
+	// Past is what Sort was given, with any lines that it has passed over. IsRereading says that there are some.
+	Past        Past
+	IsRereading bool
 
 	ofRequests, ofRecords, ofSamples []xxh3.Uint128
 	pieces                           pieces
+	passed                           Runs
 }
 
 // A TimeOf returns the time at which a line counts, or the zero time.
@@ -184,11 +188,19 @@ func (m *Memory) sumOf(r Record, timeOf TimeOf) xxh3.Uint128 {
 
 // Sort parts the new lines of what Inbox.Take has returned from the others, and writes their sums after a
 // position. Call Keep or Forget next. After an error nothing has changed.
-func (m *Memory) Sort(requests []*Request, at Position, timeOf TimeOf) (s Sorted, _ error) {
+func (m *Memory) Sort(requests []*Request, at Position, past Past, timeOf TimeOf) (s Sorted, _ error) {
+	rereader := m.newRereader(past, timeOf)
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &s.ofRequests)
-		for _, r := range request.Records {
-			r.Sum = m.sumOf(r, timeOf)
+		for i, r := range request.Records {
+			request.Records[i].Sum = m.sumOf(r, timeOf)
+		}
+		isOld := rereader.find(request.Records)
+		for i, r := range request.Records {
+			if isOld[i] {
+				s.Repeats++
+				continue
+			}
 			hasSum, lines := r.Sum != xxh3.Uint128{}, &s.New
 			if !isNew || hasSum && !m.records.isNew(r.Sum, &s.ofRecords) {
 				s.Repeats++
@@ -200,7 +212,7 @@ func (m *Memory) Sort(requests []*Request, at Position, timeOf TimeOf) (s Sorted
 				default:
 					lines = &s.Alike
 				}
-			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(s.ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &s.ofSamples) {
+			} else if hasSum && isSample(r.Sum) && len(s.ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &s.ofSamples) {
 				s.HasForgotten = true
 			}
 			if lines == &s.New && hasSum && m.records.halves[r.Sum.Hi] > 1 {
@@ -212,6 +224,7 @@ func (m *Memory) Sort(requests []*Request, at Position, timeOf TimeOf) (s Sorted
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
+	s.Past, s.passed, s.IsRereading = rereader.Past, rereader.passed, len(rereader.passed) > 0
 	if err := errors.Join(m.requests.store(at.Requests, s.ofRequests, m.write), m.records.store(at.Records, s.ofRecords, m.write),
 		m.samples.store(at.Samples, s.ofSamples, m.write)); err != nil {
 		m.Forget(s)

@@ -34,7 +34,7 @@ func TestTheMemoryHasJustTheLastCommittedSums(t *testing.T) {
 		for n := from; n < to; n++ {
 			r.Records = append(r.Records, Record{Sum: xxh3.Uint128{Hi: 1, Lo: n}})
 		}
-		sorted, err := m.Sort([]*Request{r}, *at, nil)
+		sorted, err := m.Sort([]*Request{r}, *at, Past{}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,6 +15,8 @@ const (
 	mostRuns = 256
 	// blankBytes is how much may part two lines: a newline, and blanks that the collector has trimmed. No request's line is so short.
 	blankBytes = 16
+	// disorder is how many seconds a line may be older than one before it in its file.
+	disorder = 60
 )
 
 // A Run is some lines that follow one another in a file.
@@ -27,20 +29,41 @@ type Run struct {
 	// First and Last are the Unix times of those two lines, or 0.
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
+	// Head and Tail are parts of their sums, or 0.
+	Head uint64 `json:"head,omitzero"`
+	Tail uint64 `json:"tail,omitzero"`
 	// InBytes means that two of the log's lines have fitted exactly, so its offsets count the bytes of the text that is sent.
 	InBytes bool `json:"in_bytes,omitzero"`
 	// HoleSince is the Unix time since which the lines before From have been awaited, or 0.
 	HoleSince int64 `json:"hole_since,omitzero"`
+	// IsFirst means that it starts in mid-file, and awaits nothing only because no earlier line of its log has come.
+	IsFirst bool `json:"is_first,omitzero"`
+}
+
+// runOf returns that of one record, with no times.
+func runOf(r Record) Run {
+	e := r.Extent
+	return Run{Log: e.Log, From: e.Offset, To: e.Offset + int64(e.Length-e.Doubtful), Slack: int64(e.Doubtful) + blankBytes, Head: r.Sum.Lo, Tail: r.Sum.Lo}
+}
+
+// leadsTo is precedes for runs with times. One that is much older, and fits only loosely, is another file's.
+func (r Run) leadsTo(next Run) bool {
+	return r.precedes(next) && (r.fits(next) || next.First == 0 || next.First >= r.Last-disorder)
 }
 
 func (r Run) precedes(next Run) bool { return r.To <= next.From && next.From <= r.To+r.Slack }
 
+// isEarlierThan reports whether a run is before another in their file, or is of an earlier file.
+func (r Run) isEarlierThan(other Run) bool {
+	return r.First != 0 && (r.To <= other.From && r.First <= other.First || r.First < other.First-disorder)
+}
+
 // join returns a run together with the next.
 func (r Run) join(next Run) Run {
 	next.InBytes = r.InBytes || next.InBytes
-	next.From, next.First = r.From, cmp.Or(r.First, next.First)
+	next.From, next.First, next.Head = r.From, cmp.Or(r.First, next.First), r.Head
 	next.Last = cmp.Or(next.Last, r.Last)
-	next.HoleSince = r.HoleSince
+	next.HoleSince, next.IsFirst = r.HoleSince, r.IsFirst
 	return next
 }
 
@@ -74,7 +97,7 @@ func (p *pieces) add(r Record) {
 	if e == (Extent{}) {
 		return
 	}
-	next := Run{Log: e.Log, From: e.Offset, To: e.Offset + int64(e.Length-e.Doubtful), Slack: int64(e.Doubtful) + blankBytes}
+	next := runOf(r)
 	if i, known := p.latest[e.Log]; known && p.all[i].precedes(next) {
 		last := &p.all[i]
 		next.InBytes = last.fits(next)
@@ -104,18 +127,25 @@ func (runs Runs) With(s Sorted, timeOf TimeOf, now time.Time) (_ Runs, lost []Ho
 		next := p.Run
 		next.First, next.Last, next.InBytes = max(timeOf(p.first).Unix(), 0), max(timeOf(p.last).Unix(), 0), inBytes[p.Log]
 		isOfLog := func(r Run) bool { return r.Log == next.Log }
-		// A collector may have been told to start at the end of its log.
-		if next.From > 0 && slices.ContainsFunc(runs, isOfLog) {
+		// A collector may have been told to start at the end of its log. Earlier lines show that it started before those.
+		isFirst := !slices.ContainsFunc(runs, isOfLog)
+		if first := slices.IndexFunc(runs, func(r Run) bool { return r.IsFirst && isOfLog(r) }); first >= 0 && next.isEarlierThan(runs[first]) {
+			runs[first].IsFirst, runs[first].HoleSince, isFirst = false, now.Unix(), next.precedes(runs[first])
+		}
+		if next.From > 0 && isFirst {
+			next.IsFirst = s.Past.UnknownUntil <= 0
+		} else if next.From > 0 {
 			next.HoleSince = now.Unix()
 		}
-		if before, found := runs.take(next.Log, func(r Run) bool { return r.precedes(next) }); found {
+		if before, found := runs.take(next.Log, func(r Run) bool { return r.leadsTo(next) }); found {
 			next.InBytes = next.InBytes || before.fits(next)
 			next = before.join(next)
 		} else if !next.InBytes {
 			runs, next.HoleSince = slices.DeleteFunc(runs, isOfLog), 0
+			next.IsFirst = next.From > 0 && s.Past.UnknownUntil <= 0
 		}
 		// A run that awaits nothing may be an earlier file's, so it is never joined. The lines just before it await nothing either.
-		if after, found := runs.take(next.Log, func(r Run) bool { return r.HoleSince != 0 && next.precedes(r) }); found {
+		if after, found := runs.take(next.Log, func(r Run) bool { return r.HoleSince != 0 && next.leadsTo(r) }); found {
 			next = next.join(after)
 		}
 		if slices.ContainsFunc(runs, func(r Run) bool { return r.HoleSince == 0 && next.precedes(r) && next.Last <= r.Last }) {

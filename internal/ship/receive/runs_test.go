@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // A line of these tests is its Unix time, and padding.
@@ -61,8 +59,8 @@ func TestAHoleIsFoundJustWhenARequestIsDropped(t *testing.T) {
 			}
 		}
 		dropped := requests[6*random.IntN(3)+1+random.IntN(3)]
-		if rest := requests[1:]; isShuffled {
-			random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+		if isShuffled {
+			random.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 		}
 		if holes := holesAfter(requests); len(holes) > 0 {
 			t.Fatalf("seed %d: every line came, but it has the holes %v", seed, holes)
@@ -126,9 +124,6 @@ func TestALaterFileMayPassTheStartOfARun(t *testing.T) {
 }
 
 func TestAHoleBeforeTheFirstRecordToArriveIsFound(t *testing.T) {
-	if knownbug.Open(t, 4702, "the second request never came") {
-		return
-	}
 	request := func(n int64) (records []Record) {
 		line := []byte(fmt.Sprint(1000+n, " ", strings.Repeat("x", 94)))
 		for i := range int64(10) {
@@ -136,7 +131,13 @@ func TestAHoleBeforeTheFirstRecordToArriveIsFound(t *testing.T) {
 		}
 		return records
 	}
-	if holes := holesAfter([][]Record{request(2), request(0)}); len(holes) != 1 {
-		t.Fatalf("the second request never came, but it has the holes %v", holes)
+	for order, want := range map[string]int{"20": 1, "320": 1, "402": 2, "210": 0, "201": 0, "321": 0, "23": 0} {
+		var requests [][]Record
+		for _, n := range order {
+			requests = append(requests, request(int64(n-'0')))
+		}
+		if holes := holesAfter(requests); len(holes) != want {
+			t.Errorf("the requests %s leave the holes %v, not %d", order, holes, want)
+		}
 	}
 }

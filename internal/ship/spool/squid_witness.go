@@ -104,5 +104,19 @@ func (w *SquidWitness) Compare(ask func() SquidAnswer) (c Comparison, _ error) {
 	return c, err
 }
 
+// NoteDeath leaves the counters of a time partly counted, since one of Squid's processes has died with any requests that it had open.
+func (w *SquidWitness) NoteDeath(at time.Time) error {
+	f := w.file
+	if f == nil {
+		return fs.ErrClosed
+	}
+	return f.locked(func() error {
+		if f.header.Checks.Off || f.appendCutOff(at) == nil {
+			return nil
+		}
+		return f.recordLoss(Unlogged)
+	})
+}
+
 // Vouch lets the reader be caught up to a time, while the SquidWitness is open.
 func (w *SquidWitness) Vouch(t time.Time) error { return w.file.reach(t) }

@@ -773,6 +773,21 @@ paths:
         "200": {description: It is no longer expected., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/refusals/{name}:
+    put:
+      tags: [branch]
+      operationId: reportRefusedFeed
+      summary: Have the branch await a log whose shipper's token it refuses
+      description: Needs no token, but the Unix socket that its 403 names on loopback. That serves root, the branch's user and the group `treetop-spool`.
+      security: []
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+        - {name: sender, in: query, schema: {type: string}, description: As for a feed.}
+        - {name: problem, in: query, schema: {type: string}, description: As for a feed.}
+      responses:
+        "200": {description: The feed waits., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/imports:
     get:
       tags: [branch]

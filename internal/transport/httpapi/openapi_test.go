@@ -52,7 +52,7 @@ func operations(document *openapi3.T) (all []string) {
 }
 
 func TestEveryRouteIsDocumented(t *testing.T) {
-	route := regexp.MustCompile(`\.(?:Handle|Mount)\("([A-Z]+ /[^"]*)"`)
+	route := regexp.MustCompile(`\.(?:Handle|HandleTrusted|Mount)\("([A-Z]+ /[^"]*)"`)
 	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/|auth/)`)
 	var served []string
 	for node, folder := range map[string]string{"branch": "branch", "coordinator": "coordinator", "shipper": "ship/receive"} {

@@ -73,7 +73,7 @@ type Server struct {
 	signIn      *signIn
 	audit       *auditLog
 
-	// socket is the administrators' Unix socket, or nil if there are tokens.
+	// socket is the administrators' Unix socket, or nil if there are tokens and no route of HandleTrusted.
 	socket net.Listener
 	// ownerOf tells who has the other end of a connection, if there are no tokens.
 	ownerOf        ownerLookup

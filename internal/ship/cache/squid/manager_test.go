@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -68,7 +67,7 @@ func TestOnlyASquidThatLeaksIsAskedSeldom(t *testing.T) {
 
 // isMarkedAfter reports whether a spool gets a cutoff line. Its Squid ends a short request during each question, and
 // has a download and a new request open. Then it logs the download, or is killed, and starts again.
-func isMarkedAfter(t *testing.T, version string, isKilled bool) bool {
+func isMarkedAfter(t *testing.T, isKilled bool) bool {
 	w := countWitness{SquidWitness: spool.SquidWitness{Path: t.TempDir() + "/a.spool"}, namedNow: true}
 	defer w.Close()
 	_, err := spool.Keep(w.Path, 1<<20)
@@ -85,7 +84,7 @@ func isMarkedAfter(t *testing.T, version string, isKilled bool) bool {
 	}
 	var isNextRun atomic.Bool
 	manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprintf(w, "Squid Object Cache: Version %s\n", version)
+		fmt.Fprintln(w, "Squid Object Cache: Version 6.13")
 		started := download.Add(-time.Hour)
 		if isNextRun.Load() {
 			started = time.Now()
@@ -119,18 +118,8 @@ func isMarkedAfter(t *testing.T, version string, isKilled bool) bool {
 func TestShortRequestsHideNoDownloadThatAKillCutsOff(t *testing.T) {
 	t.Parallel()
 	for _, isKilled := range []bool{true, false} {
-		if isMarkedAfter(t, "6.13", isKilled) != isKilled {
+		if isMarkedAfter(t, isKilled) != isKilled {
 			t.Errorf("with a kill: %t, the spool has a cutoff line: %t", isKilled, !isKilled)
 		}
-	}
-}
-
-func TestAKillOfASquid5WithSeveralWorkersLeavesAMark(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 4175, "no cutoff line") {
-		return
-	}
-	if !isMarkedAfter(t, "5.7", true) {
-		t.Error("the spool has no cutoff line")
 	}
 }

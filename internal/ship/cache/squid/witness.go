@@ -48,6 +48,8 @@ type countWitness struct {
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
+	// leaks is from Squid's last answer.
+	leaks bool
 	// nextListing is when Squid may next be asked for its requests under way.
 	nextListing time.Time
 }
@@ -57,11 +59,22 @@ type countWitness struct {
 func (squid) Witness(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
 	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, rest: leakySlowdown * every}
 	defer w.Close()
+	var deaths deathWatch
+	defer deaths.close()
+	var diedAt time.Time // until the spool has it
 	began, lastLoss, lastVouched := time.Now(), time.Time{}, time.Now()
 	for said := ""; ctx.Err() == nil; {
 		asked, pause := time.Now(), min(every, askSquidEvery)
 		c, err := w.compare(ctx)
-		if err == nil && c.Vouched {
+		if !w.leaks {
+			deaths.close()
+		} else if deaths.look(w.where.Settings) && diedAt.IsZero() {
+			diedAt = asked
+		}
+		if !diedAt.IsZero() && w.NoteDeath(diedAt) == nil {
+			diedAt = time.Time{}
+		}
+		if err == nil && c.Vouched && diedAt.IsZero() {
 			err, said, lastVouched = w.Vouch(asked), "", asked
 		}
 		if c.Lost && time.Since(lastLoss) > time.Minute {
@@ -149,6 +162,9 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 		}
 		var a managersAnswer
 		a, unanswered = w.ask(ctx)
+		if a.State == spool.Answered {
+			w.leaks = a.leaks
+		}
 		if a.leaks {
 			w.leakedAt = time.Now()
 		}
