@@ -103,14 +103,14 @@ func (r *reader) receive() (c chunk, err error) {
 		_ = syncData(r.outbox.folder) // a file that a crash loses is a gap
 	}
 	r.repeatedLines.Add(float64(sorted.Repeats))
+	if sorted.IsRereading {
+		r.at.Reread, r.backlogUntil = new(sorted.Past.Reread), time.Now().Add(sendersPause)
+	}
 	if len(c.lines) > 0 {
 		r.backlogUntil = time.Time{}
 		if r.at.LastLine != 0 && time.Now().Unix()-r.at.LastLine > disorder {
 			r.backlogUntil = time.Now().Add(sendersPause)
 		}
-	}
-	if sorted.IsRereading {
-		r.at.Reread, r.backlogUntil = new(sorted.Past.Reread), time.Now().Add(sendersPause)
 	}
 	if awaitsLines := r.checkOffsets(sorted, timeOfLine); awaitsLines || time.Now().Before(r.backlogUntil) {
 		c.stalled = errSendersBehind

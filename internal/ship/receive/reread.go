@@ -31,12 +31,20 @@ type rereader struct {
 	timeOf TimeOf
 	// ends has the sums of each run's first and last line.
 	ends map[uint64]bool
+	// hasForgotten means that the sums of some records are gone.
+	hasForgotten bool
 	// passed has what it has added to Reread.
-	passed Runs
+	passed []passedRun
 }
 
-func (m *Memory) newRereader(past Past, timeOf TimeOf) *rereader {
-	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]bool{}}
+// A passedRun is some lines that were passed over. Those that had come of their file are from the Unix time cameSince on.
+type passedRun struct {
+	Run
+	cameSince int64
+}
+
+func (m *Memory) newRereader(at Position, past Past, timeOf TimeOf) *rereader {
+	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]bool{}, hasForgotten: at.Records > m.records.kept}
 	for _, r := range past.Runs {
 		rr.ends[r.Head], rr.ends[r.Tail] = true, true
 	}
@@ -50,6 +58,9 @@ func (rr *rereader) unixOf(r Record) int64 { return max(rr.timeOf(r.Line).Unix()
 // find reports for each of a request's records whether to pass over it.
 func (rr *rereader) find(records []Record) (isOld []bool) {
 	isOld = make([]bool, len(records))
+	if !rr.hasForgotten {
+		return isOld
+	}
 	logs := map[uint64][]int{}
 	for i, r := range records {
 		if r.Extent != (Extent{}) {
@@ -75,31 +86,37 @@ func (rr *rereader) findIn(records []Record, stretch []int, isOld []bool) {
 		r := records[i]
 		showsFile := isSample(r.Sum) && rr.samples.has[r.Sum] || rr.ends[r.Sum.Lo] ||
 			(n == 0 || n == len(stretch)-1) && rr.Reread.touch(runOf(r))
-		if !showsFile || isOld[i] || rr.records.has[r.Sum] {
-			continue
-		}
-		came, found := rr.runWith(r)
-		if !found {
-			continue
-		}
-		isWithin := func(n int) bool {
-			r := records[stretch[n]]
-			if came.Log == 0 { // any line after a remembered one would be remembered too, if it had come
-				return !isOld[stretch[n]] && !rr.records.has[r.Sum] && rr.unixOf(r) <= came.Last
-			}
-			return !isOld[stretch[n]] && came.From <= r.Extent.Offset && r.Extent.Offset < came.To
-		}
-		from, to := n, n+1
-		for from > 0 && isWithin(from-1) {
-			from--
-		}
-		for to < len(stretch) && isWithin(to) {
-			to++
-		}
-		if !rr.passOver(records, stretch[from:to], came, isOld) {
+		if showsFile && !rr.findAround(records, stretch, n, isOld) {
 			return
 		}
 	}
+}
+
+// findAround passes over a record whose file is known, with its neighbours in the same run. It is false if they do not fit that run.
+func (rr *rereader) findAround(records []Record, stretch []int, n int, isOld []bool) bool {
+	if isOld[stretch[n]] {
+		return true
+	}
+	came, found := rr.runWith(records[stretch[n]])
+	if !found || came.Log == 0 && rr.records.has[records[stretch[n]].Sum] {
+		return true
+	}
+	isWithin := func(n int) bool {
+		r := records[stretch[n]]
+		if came.Log == 0 { // any line after a remembered one would be remembered too, if it had come
+			return !isOld[stretch[n]] && !rr.records.has[r.Sum] && !rr.ends[r.Sum.Lo] && rr.unixOf(r) <= came.Last
+		}
+		return !isOld[stretch[n]] && came.From <= r.Extent.Offset && r.Extent.Offset < came.To
+	}
+	from, to := n, n+1
+	for from > 0 && isWithin(from-1) {
+		from--
+	}
+	for to < len(stretch) && isWithin(to) {
+		to++
+	}
+	// The lines before a run may have come to an earlier release.
+	return rr.passOver(records, stretch[from:to], came, isOld) && (from == 0 || rr.findAround(records, stretch, from-1, isOld))
 }
 
 // runWith returns the one run that may have a record. That of an earlier release has only a Last.
@@ -113,7 +130,7 @@ func (rr *rereader) runWith(r Record) (_ Run, found bool) {
 	})
 	if len(runs) > 1 {
 		runs = slices.DeleteFunc(runs, func(run Run) bool { return at < run.First || at > run.Last })
-	} else if len(runs) == 0 && at <= rr.UnknownUntil {
+	} else if len(runs) == 0 && at <= rr.UnknownUntil && !slices.ContainsFunc(rr.Runs, func(run Run) bool { return run.spans(at) && run.fits(runOf(r)) }) {
 		return Run{Last: rr.UnknownUntil}, true
 	}
 	if len(runs) != 1 {
@@ -137,7 +154,10 @@ func (rr *rereader) passOver(records []Record, stretch []int, came Run, isOld []
 	for _, i := range stretch {
 		isOld[i] = true
 	}
-	rr.passed = append(rr.passed, passed)
+	if !slices.ContainsFunc(stretch, func(i int) bool { return !rr.records.has[records[i].Sum] }) {
+		return true // it is a plain retry
+	}
+	rr.passed = append(rr.passed, passedRun{passed, came.First})
 	reread := slices.Clone(rr.Reread)
 	if before, found := reread.take(passed.Log, func(r Run) bool { return r.leadsTo(passed) }); found {
 		passed = before.join(passed)
@@ -160,7 +180,7 @@ func (runs Runs) CountedTwice(s Sorted) (since int64, found bool) {
 	since = math.MaxInt64
 	for _, passed := range s.passed {
 		for _, r := range runs {
-			isBefore := r.leadsTo(passed) && r.Last <= passed.First+disorder
+			isBefore := r.leadsTo(passed.Run) && passed.cameSince-disorder <= r.First && r.Last <= passed.First+disorder
 			isAfter := passed.leadsTo(r) && r.Last < s.Past.UnknownUntil-disorder
 			if r.Log == passed.Log && (isBefore || isAfter) {
 				since, found = min(since, r.First), true

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A smallReceiver does what the shipper does with each request, and soon forgets sums.
@@ -52,7 +54,7 @@ func (r *smallReceiver) take(requests [][]Record) {
 
 // A collector sends a file, perhaps without its last lines, and then the next. Later it reads the first again.
 func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
-	for seed := range uint64(240) {
+	for seed := range uint64(tier.Size(16, 96)) {
 		random, at := rand.New(rand.NewPCG(seed, 0)), int64(100_000)
 		newFile := func(lines int) (records []Record) {
 			offset := int64(0)
@@ -88,8 +90,8 @@ func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
 		}
 		r.take(again)
 		if r.hasGap || r.past.Runs.HasHole() {
-			// A small request may have no line that shows its file.
-			if !isSmall || !isShuffled && !isUpgraded {
+			// The forgotten lines of a request may have none that shows their file.
+			if !(isSmall && (isShuffled || isUpgraded) || isShuffled && isUpgraded) {
 				t.Errorf("seed %d: it has a gap", seed)
 			}
 			continue

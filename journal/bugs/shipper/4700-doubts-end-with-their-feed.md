@@ -12,4 +12,4 @@
 
 **Cost.** A report has one more parameter, and a line of the list one more mark. Batches and questions do no more work.
 
-**Not covered.** The report is sent at once, but apart from the batch. A shipper that dies between the two, and is then retired with no restart, leaves that batch unmarked.
+**A second fix.** The report was sent apart from the batch, so a shipper that died between the two, and was then retired, left that batch unmarked. Now the outbox notes which batches have doubts or settle them, and none of those is sent until the branch has taken the report. That costs one call for each stretch of doubts. The test is `TestNoDoubtedBatchIsSentBeforeTheBranchKnowsOfItsDoubts`.
