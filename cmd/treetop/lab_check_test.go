@@ -49,6 +49,9 @@ var exempt = map[string][]string{
 		"spool varnish-step stop", "spool varnish-step stopped", "name-outboxes", "retire-feed", "try", "POST /v1/lines", "POST /v1/logs",
 		"setting drop_params", "setting keep_params",
 	},
+	"the check gives its shippers sound tokens; test/e2e has one that is refused": {
+		"PUT /v1/refusals/{name...}",
+	},
 	"the lab issues its nodes' identities itself; test/e2e and cmd/treetop test joins, revocations and rotations": {
 		"pki", "pki init", "pki issue", "pki list", "pki renew", "pki rotate", "invite", "join", "revoke", "token", "--certificate-lifetime",
 		"GET /v1/invitations", "POST /v1/invitations", "GET /v1/revocations", "POST /v1/revocations",
