@@ -335,15 +335,16 @@
 | [4172](4172-short-requests-hid-squids-kill.md) | Short requests hid Squid's kill |
 | [4173](4173-a-restart-after-a-slow-compile-was-a-gap.md) | A restart after a slow compile was a gap |
 | [4174](4174-abandoned-fetches-were-missing-from-the-origins.md) | Abandoned fetches were missing from the origins |
-| [4175](4175-a-killed-squid-5-with-several-workers-leaves-no-mark-open.md) | A killed Squid 5 with several workers leaves no mark (open) |
 | [4554](4554-odd-lines-blocked-a-collector.md) | Odd lines blocked a collector until a person gave a flag |
 | [4555](4555-first-odd-lines-block-a-collector-open.md) | Odd lines can still block a collector before its log has settled (open) |
 | [4556](4556-collector-repeats-an-import-open.md) | A collector that sends an imported file leaves a gap (open) |
 | [4507](4507-caddys-slow-empty-reply-open.md) | Caddy's slow, empty reply is not counted (open) |
-| [4508](4508-a-refusal-that-cannot-be-told-open.md) | A refusal that the branch cannot be told of leaves no mark (open) |
 | [4509](4509-a-files-last-lines-open.md) | A collector drops a file's last lines unnoticed (open) |
 | [4650](4650-an-abandoned-later-include-left-no-mark.md) | An abandoned later include left no mark |
 | [4284](4284-a-later-runs-line-spoils-a-window-open.md) | A later import's line spoils another log's window (open) |
 | [4700](4700-doubts-end-with-their-feed.md) | Doubted lines became exact when their feed was retired |
 | [4701](4701-a-visitor-makes-a-gap.md) | One visitor could make a gap in a received log |
-| [4702](4702-a-hole-before-the-first-record-open.md) | A hole just before a log's first record to arrive is not noticed (open) |
+| [4175](4175-a-killed-squid-5-with-several-workers-leaves-no-mark.md) | A killed Squid 5 with several workers left no mark |
+| [4508](4508-a-refusal-that-cannot-be-told.md) | A refusal that the branch could not be told of left no mark |
+| [4702](4702-a-hole-before-the-first-record.md) | A hole just before a log's first record to arrive was not noticed |
+| [5100](5100-a-file-read-again-was-a-gap.md) | A file that a collector read again was a gap |
