@@ -40,7 +40,7 @@ func TestRemaindersAgainstModel(t *testing.T) {
 				lines := make([]line, keys/8)
 				for i := range lines {
 					n := rng.IntN(keys)
-					lines[i] = line{fmt.Sprint("/", n%2, pick(rng, "/", "-"), n%7, "-", n), [2]uint64{1 + rng.Uint64N(1000), rng.Uint64N(3)}}
+					lines[i] = line{fmt.Sprint("/", min(n%5, 1), pick(rng, "/", "-"), n%7, "-", n), [2]uint64{1 + rng.Uint64N(1000), rng.Uint64N(3)}}
 				}
 				c.Add(rng.Int64N(hour / 4))
 				mustSend(t, s, "", 0, lines...)

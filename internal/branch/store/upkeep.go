@@ -40,6 +40,7 @@ func (s *Store) upkeepLoop() {
 			s.catchUp()
 		case <-ticker.C:
 			s.evict()
+			s.yieldRoom()
 			s.watchRoom()
 			wake(s.mover.mergeDue)
 		}

@@ -41,6 +41,18 @@ func (k *keyFile) dropWords() {
 	}
 }
 
+// yieldRoom drops the indexes if the disk has half of roomForWords or less.
+func (s *Store) yieldRoom() {
+	if s.room() > roomForWords/2 {
+		return
+	}
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	for _, file := range s.keyFiles {
+		file.dropWords()
+	}
+}
+
 // indexWords gives indexes to the key files that have none.
 func (s *Store) indexWords() {
 	s.filesMu.RLock()
