@@ -91,7 +91,7 @@ func groupOf(questions []Record) Group {
 		for i, round := range q.Explain.Rounds {
 			own[partPlanning] += scale * (round.StartSeconds - ended)
 			ended = round.StartSeconds + round.Seconds
-			last := partsOf(round.Last, round.Seconds)
+			last := partsOfRound(round)
 			g.Parts.add(last, scale*weight)
 			g.ToNinety.add(partsOf(round.Ninetieth, round.NinetySeconds), scale*weight)
 			g.Causes[last.cause()]++
@@ -111,6 +111,16 @@ func groupOf(questions []Record) Group {
 		g.Rounds[i] = RoundTimes{t.Rounds, t.Half / n, t.Ninety / n, t.Last / n}
 	}
 	return g
+}
+
+// partsOfRound divides a round's seconds. If its last branch was given up, the time until nine tenths had answered was still not spent on that one.
+func partsOfRound(round client.Round) Parts {
+	if round.Last != nil || round.Ninetieth == nil {
+		return partsOf(round.Last, round.Seconds)
+	}
+	parts := partsOf(round.Ninetieth, round.NinetySeconds)
+	parts[partUntimed] = max(round.Seconds-round.NinetySeconds, 0)
+	return parts
 }
 
 // partsOf divides the seconds until one branch had answered.
@@ -177,6 +187,6 @@ func commonest(counts map[string]int, most int) string {
 
 // whyLate says what held up a round's last branch, and for how long.
 func whyLate(round client.Round) string {
-	parts := partsOf(round.Last, round.Seconds)
+	parts := partsOfRound(round)
 	return fmt.Sprintf("%s %.2f s", parts.cause(), parts[parts.cause()])
 }

@@ -43,3 +43,11 @@ func TestABreakdownDividesTypicalAndSlowestWaits(t *testing.T) {
 		t.Errorf("the causes are %v and %v", b.Typical.Causes, b.Slowest.Causes)
 	}
 }
+
+func TestARoundThatLacksABranchIsNotAllPutDownToThat(t *testing.T) {
+	t.Parallel()
+	got := partsOfRound(client.Round{Seconds: 3.25, NinetySeconds: 3, Ninetieth: &client.CallTimes{RoundTripSeconds: 0.5, CoordinatorSeconds: 2.5}})
+	if got[partUntimed] != 0.25 || got.cause() != partCoordinator {
+		t.Errorf("the parts are %v", got)
+	}
+}

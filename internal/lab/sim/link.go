@@ -264,7 +264,7 @@ func (c *conn) sendUp(p protocol.Packet) {
 		if due, ok := c.process.port.In.Enter(f.now, payload); ok {
 			f.at(max(due, c.process.cores.spend(Packet, Host)), func() {
 				c.process.do(func() {
-					c.greeted = true
+					c.greeted, p.Waited = true, f.now-due
 					c.caller.Receive(f.now, p)
 					c.advanceCaller()
 				})

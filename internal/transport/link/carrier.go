@@ -78,15 +78,15 @@ func (c *carrier) sendPart(kind byte, number uint16, part []byte, to udp.Route) 
 	c.Socket.Send(append(header, part...), to)
 }
 
-func (c *carrier) Receive(take func(packet []byte, from udp.Route)) error {
-	return c.Socket.Receive(func(packet []byte, from udp.Route) {
+func (c *carrier) Receive(take udp.Taker) error {
+	return c.Socket.Receive(func(packet []byte, from udp.Route, waited time.Duration) {
 		if len(packet) > protocol.SplitBytes && packet[0] >= typeUnsplit && packet[0] <= typeSecondHalf {
 			from.Split = true
 			packet = c.join(halfID{from, binary.BigEndian.Uint16(packet[1:]), packet[0]}, packet[protocol.SplitBytes:])
 		}
 		switch {
 		case len(packet) < leastEcho || packet[0] != typeEcho && packet[0] != typeEchoReply:
-			take(packet, from)
+			take(packet, from, waited)
 		case packet[0] == typeEchoReply && c.echoed != nil:
 			c.echoed(binary.BigEndian.Uint64(packet[1:]), len(packet)+from.HeaderBytes())
 		case packet[0] == typeEcho && c.echoes != nil && c.echoes.Allow():
@@ -144,7 +144,7 @@ func (m *mux) readStream(s *stream.Conn) {
 	from := streamRoute(s)
 	s.Receive(func(packet []byte) {
 		if len(packet) > 0 && packet[0] != typeEnvelope {
-			m.take(packet, from)
+			m.take(packet, from, 0)
 		}
 	})
 }

@@ -140,6 +140,6 @@ func (a applicant) findRoute(ctx context.Context, addrs []netip.AddrPort) (udp.R
 	})
 	c.echoed = p.echoed
 	defer c.Close()
-	go c.Receive(func([]byte, udp.Route) {})
+	go c.Receive(func([]byte, udp.Route, time.Duration) {})
 	return p.findRoute(ctx, addrs)
 }

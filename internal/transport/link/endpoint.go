@@ -133,7 +133,7 @@ func (e *endpoint) close(code int, reason string) {
 }
 
 // take handles a packet that bears the connection's id.
-func (e *endpoint) take(packet []byte, from udp.Route) {
+func (e *endpoint) take(packet []byte, from udp.Route, waited time.Duration) {
 	p, genuine := e.keys.open(packet)
 	if !genuine && packet[0] != typeUnknown {
 		return
@@ -152,6 +152,7 @@ func (e *endpoint) take(packet []byte, from udp.Route) {
 		e.role.arrived(now, from, p, e.end.IsNewest(p))
 		return
 	}
+	p.Waited = waited
 	fresh := e.end.Receive(now, p)
 	if fresh {
 		e.metrics.received.Add(float64(wire))

@@ -57,10 +57,10 @@ func (s *countingSocket) Send(packet []byte, to udp.Route) {
 	s.Socket.Send(packet, to)
 }
 
-func (s *countingSocket) Receive(take func([]byte, udp.Route)) error {
-	return s.Socket.Receive(func(packet []byte, from udp.Route) {
+func (s *countingSocket) Receive(take udp.Taker) error {
+	return s.Socket.Receive(func(packet []byte, from udp.Route, waited time.Duration) {
 		s.packets.Add(1)
-		take(packet, from)
+		take(packet, from, waited)
 	})
 }
 
@@ -183,7 +183,7 @@ func playBranches(t *testing.T) {
 		sockets[addr] = &sharedSocket{port: port, addr: addr, shape: shape, link: netmodel.NewLink(*waveSeed, i), origin: time.Now(),
 			up: make(chan travelling, 256), down: make(chan travelling, 256)}
 	}
-	go port.Receive(func(packet []byte, from udp.Route) {
+	go port.Receive(func(packet []byte, from udp.Route, _ time.Duration) {
 		if s := sockets[from.Local]; s != nil {
 			s.enter(&s.link.Down, s.down, packet, from)
 		}

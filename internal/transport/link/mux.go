@@ -83,7 +83,7 @@ func (m *mux) preview(packet []byte) {
 	}
 }
 
-func (m *mux) take(packet []byte, from udp.Route) {
+func (m *mux) take(packet []byte, from udp.Route, waited time.Duration) {
 	if len(packet) < idBytes {
 		return
 	}
@@ -93,7 +93,7 @@ func (m *mux) take(packet []byte, from udp.Route) {
 	}
 	id := readID(packet)
 	if e := m.find(id).endpoint; e != nil {
-		e.take(packet, from)
+		e.take(packet, from, waited)
 	} else if m.disowns != nil && len(packet) > protocol.SealBytes && m.disowns.Allow() {
 		// The answer is shorter than any packet that draws one, so it can neither amplify nor loop.
 		m.socket.Send(appendID(nil, typeUnknown, id), from)

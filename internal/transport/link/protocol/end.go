@@ -103,10 +103,10 @@ type End struct {
 
 	// tracked and untracked are the numbers last sent.
 	tracked, untracked uint32
-	// received has the tracked packets that have arrived. The newest did so at receivedAt.
-	received          ack
-	receivedAt        time.Duration
-	untrackedReceived uint32
+	// received has the tracked packets that have arrived. The newest did so at arrivedAt, and was read at receivedAt.
+	received              ack
+	arrivedAt, receivedAt time.Duration
+	untrackedReceived     uint32
 	// untrackedSeen has a bit for each of the last untracked numbers that has come, the newest lowest.
 	untrackedSeen uint64
 	receivedBytes int64
@@ -132,8 +132,8 @@ type End struct {
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
 	probes                  int // since lastAnswered
-	// probeLeaves is when the last probe will have got out of this host.
-	probeLeaves time.Duration
+	// probeLeaves is when the last probe will have got out of this host, and lastHeld is as in the last sentPacket.
+	probeLeaves, lastHeld time.Duration
 
 	// Repairs counts the pieces that were sent again. The owner may clear it.
 	Repairs int
@@ -143,7 +143,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 	*e = End{
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
-		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
+		arrivedAt: now, receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
 		askedAt: longAgo, displacedAt: longAgo, lastQueued: longAgo, lastBrief: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
@@ -216,7 +216,7 @@ func (e *End) idleAt() time.Duration {
 // sendOne sends a packet and returns now, or else returns when one may be sent.
 // A probe goes first, then a signal, a piece of a message, a test's padding, and last a bare acknowledgement.
 func (e *End) sendOne(now time.Duration) time.Duration {
-	signalAt, probeAt := e.role.tick(now), e.probeAt()
+	signalAt, probeAt := e.role.tick(now), e.probeAt(now)
 	e.startTest(now)
 	e.test.giveUpIfLate(now)
 	m, messageAt, starved := e.choose(now)
@@ -268,6 +268,9 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	s.idle = max(now-e.trackedUntil, 0)
 	// A packet follows the one before unless the pause was longer than the share forces on a long transfer.
 	s.follows = s.idle < min(airtime(maxWire, quotas[pageQuota].keep*e.refill())+timerGrain, time.Second)
+	// If this host holds the packet up for longer than the one before, the link has nothing to do meanwhile.
+	s.held = e.backlog()
+	s.idle, e.lastHeld = s.idle+max(s.held-e.lastHeld, 0), s.held
 	packetType := byte(Tracked)
 	if s.awaited {
 		packetType, e.lastSent, e.waitingSince = Awaited, now, min(e.waitingSince, now)
@@ -313,10 +316,10 @@ func (e *End) build(now time.Duration, body []byte, packetType byte, f frame) Pa
 	}
 	*number++
 	a := e.received
-	a.arrived, a.delay, a.slowed = uint16(e.receivedAt/timeUnit), now-e.receivedAt, e.slowed(now)
+	a.arrived, a.delay, a.slowed = uint16(e.arrivedAt/timeUnit), now-e.receivedAt, e.slowed(now)
 	body = a.appendTo(body)
 	if f != nil {
 		body = f.appendTo(body)
 	}
-	return Packet{packetType, *number, body, e.halves(now, body)}
+	return Packet{Type: packetType, Number: *number, Body: body, Halved: e.halves(now, body)}
 }

@@ -15,6 +15,8 @@ type Packet struct {
 	Body []byte
 	// Halved means that it travels in two datagrams, on a connection whose packets are usually whole.
 	Halved bool
+	// Waited is how long a packet that has come lay in this end's own host before it was read. That time says nothing about the link.
+	Waited time.Duration
 }
 
 // The types are first bytes that RFC 9443 leaves unassigned, so no QUIC packet starts with one.

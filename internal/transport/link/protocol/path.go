@@ -44,6 +44,8 @@ type sentPacket struct {
 	at      time.Duration
 	awaited bool
 	halved  bool
+	// held is how long it may have waited in this end's own host.
+	held time.Duration
 
 	// It left at this pace. If follows, the link had no time to rest before it, beyond idle.
 	pace    float64
@@ -166,7 +168,7 @@ func (p *path) record(now time.Duration, f fate) {
 	}
 }
 
-// timeTrip takes a measured round trip. Sending the packet and its acknowledgement took lengths of it. Waiting behind our own packets took at most traffic.
+// timeTrip takes a measured round trip. Sending the packet and its acknowledgement took lengths of it. Waiting in this host, and behind our own packets, took at most traffic.
 // A stream's repairs explain long ones for as long as patience.
 func (p *path) timeTrip(now, elapsed, lengths, traffic, patience time.Duration) {
 	p.usual.add(now, elapsed, usualPeriod)

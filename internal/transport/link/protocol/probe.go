@@ -27,11 +27,16 @@ const (
 )
 
 // probeAt returns when the next probe is due.
-func (e *End) probeAt() time.Duration {
-	if e.probes == 0 {
-		return e.usualProbeAt()
+// No acknowledgement is overdue while it may be waiting in this end's own host.
+func (e *End) probeAt(now time.Duration) time.Duration {
+	at := e.usualProbeAt()
+	switch {
+	case e.probes > 0:
+		return max(at, e.probeLeaves)
+	case now >= at:
+		return at + 2*e.backlog()
 	}
-	return max(e.usualProbeAt(), e.probeLeaves)
+	return at
 }
 
 // backlog returns how long packets wait in this end's own host. That time is no evidence against the other end.

@@ -28,7 +28,7 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	case !e.received.add(p.Number):
 		return false
 	case p.Number >= expected:
-		e.receivedAt = now
+		e.arrivedAt, e.receivedAt = max(now-p.Waited, e.arrivedAt), now
 		e.noteLosses(now, e.received, p.Number > expected)
 	}
 	r, wire := reader{rest: p.Body}, e.wire(p)
@@ -46,7 +46,7 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	delay := time.Duration(0)
 	if err == nil {
 		e.peerSlowed = a.slowed
-		e.acknowledged(now, a, wire)
+		e.acknowledged(now, now-p.Waited, a, wire)
 		if e.overtaken(p, f) {
 			f = nil
 		}
@@ -147,16 +147,16 @@ func (e *End) noteLosses(now time.Duration, a ack, lost bool) {
 	}
 }
 
-// acknowledged takes an acknowledgement that came in a packet of so many wire bytes.
-func (e *End) acknowledged(now time.Duration, a ack, wire int) {
+// acknowledged takes an acknowledgement that arrived at some time, in a packet of so many wire bytes.
+func (e *End) acknowledged(now, arrived time.Duration, a ack, wire int) {
 	p := &e.path
 	e.creditOvertaken(a)
 	if len(p.flight) > 0 && a.newest >= p.flight[0].number {
 		settled := p.flight[:a.newest-p.flight[0].number+1]
 		newest := &settled[len(settled)-1]
 		lengths := airtime(newest.wire, e.way.rate) + airtime(wire, e.peerRate)
-		traffic := airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
-		p.timeTrip(now, max(now-newest.at-a.delay, 0), lengths, traffic, e.streamPatience())
+		traffic := newest.held + airtime(int(newest.ahead+e.receivedBytes), min(e.way.rate, e.peerRate, delayRate))
+		p.timeTrip(now, max(arrived-newest.at-a.delay, 0), lengths, traffic, e.streamPatience())
 		e.settle(now, a, settled)
 		p.forget(len(settled))
 		e.lastAnswered, e.waitingSince, e.probes = now, Never, 0
@@ -172,7 +172,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() {
 		return
 	}
-	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
+	for i := 0; i < len(p.flight) && arrived-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
 		e.lose(&p.flight[i])
 	}
 }

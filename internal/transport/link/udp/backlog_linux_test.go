@@ -27,7 +27,7 @@ func TestAPortSaysHowLongItsPacketsWait(t *testing.T) {
 	}
 	backlogs := make(chan time.Duration, 2*batchSize)
 	go func() {
-		_ = s.Receive(func([]byte, Route) {
+		_ = s.Receive(func([]byte, Route, time.Duration) {
 			backlogs <- s.Backlog()
 			time.Sleep(20 * time.Millisecond)
 		})

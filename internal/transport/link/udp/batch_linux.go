@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"strconv"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,9 @@ type batch struct {
 // A label is all that one header points to, but for the data.
 type label struct {
 	data unix.Iovec
+	// A packet that is received has a control message with the time of its arrival first.
+	stamp   unix.Cmsghdr
+	arrived unix.Timeval
 	// info follows control, and is an IP_PKTINFO or an IPV6_PKTINFO.
 	control unix.Cmsghdr
 	info    [24]byte
@@ -55,7 +59,7 @@ func (b *batch) point(i int, data []byte, control int) {
 	h.SetControllen(control)
 }
 
-// route returns where a packet came from and, if it has a control message, where it came to.
+// route returns where a packet came from and, if it has that control message, where it came to.
 func (l *label) route(hasControl bool) (r Route) {
 	remote, local := netip.AddrFrom4(l.peer4().Addr), netip.AddrFrom4([4]byte(l.info[4:]))
 	if l.peer.Family == unix.AF_INET6 {
@@ -123,12 +127,22 @@ type inbox struct {
 	data [batchSize][MaxReceived]byte
 	// The last so many headers are ready, since the kernel has not used them.
 	ready int
+	// drained is when the reader last had no more packets to read.
+	drained time.Time
+}
+
+// waitedSince returns how long ago a packet arrived. It takes the wall clock then, at some earlier time and now, and what has really elapsed between the last two.
+// That clock may have been set meanwhile, before or after the arrival. So the lesser of the two possible waits is taken.
+func waitedSince(arrived, earlier, now, elapsed time.Duration) time.Duration {
+	return max(0, min(now-arrived, elapsed-(arrived-earlier), longestWait))
 }
 
 // receive passes on up to batchSize packets that are waiting, and returns how many.
-func (in *inbox) receive(fd int32, preview func([]byte), take func([]byte, Route)) int {
+func (in *inbox) receive(fd int32, preview func([]byte), take Taker) int {
+	stampBytes := unix.CmsgSpace(int(unsafe.Sizeof(unix.Timeval{})))
 	for i := range batchSize - in.ready {
-		in.point(i, in.data[i][:], unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+		in.point(i, in.data[i][:], stampBytes+unix.CmsgSpace(unix.SizeofInet6Pktinfo))
+		in.headers[i].Control = (*byte)(unsafe.Pointer(&in.labels[i].stamp))
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&in.headers)), batchSize, unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
@@ -139,8 +153,9 @@ func (in *inbox) receive(fd int32, preview func([]byte), take func([]byte, Route
 		preview(in.data[i][:in.headers[i].received])
 	}
 	for i := range count {
-		h := &in.headers[i]
-		take(in.data[i][:h.received], in.labels[i].route(h.Controllen > 0))
+		h, l, now := &in.headers[i], &in.labels[i], time.Now()
+		waited := waitedSince(time.Duration(l.arrived.Nano()), time.Duration(in.drained.UnixNano()), time.Duration(now.UnixNano()), now.Sub(in.drained))
+		take(in.data[i][:h.received], l.route(int(h.Controllen) > stampBytes), waited)
 	}
 	return int(count)
 }

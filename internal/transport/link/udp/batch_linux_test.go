@@ -34,3 +34,44 @@ func TestARefusedPacketCostsNoOtherInItsBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketComesWithItsWaitAndItsRoute(t *testing.T) {
+	t.Parallel()
+	const pause = 20 * time.Millisecond
+	for _, listen := range []string{"127.0.0.1:0", "0.0.0.0:0", ":0"} {
+		socket := must(OpenPort(listen, 1, GrowBuffer))
+		defer socket.Close()
+		peer := must(net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: socket.addr.Port}))
+		defer peer.Close()
+		// The kernel begins to stamp packets a moment after it is asked to.
+		buffer := &inbox{drained: time.Now()}
+		for longest, deadline := time.Duration(0), time.Now().Add(time.Minute); longest < pause; {
+			if time.Now().After(deadline) {
+				t.Fatalf("at %s, no packet is said to have waited for over %v", listen, longest)
+			}
+			must(peer.Write([]byte{1}))
+			time.Sleep(2 * pause)
+			must(socket.readTurns(socket.fds, buffer, func(_ []byte, from Route, waited time.Duration) {
+				longest = max(longest, waited)
+				if waited > time.Since(buffer.drained) || from.Local.IsValid() != socket.addr.IP.IsUnspecified() || from.Local.IsValid() && !from.Local.IsLoopback() {
+					t.Errorf("at %s, a packet came to %v and waited for %v", listen, from.Local, waited)
+				}
+			}))
+		}
+	}
+}
+
+// A wait that is too long would make a round trip seem too short, and the shortest is remembered for minutes.
+func TestSettingTheClockNeverLengthensAWait(t *testing.T) {
+	t.Parallel()
+	const wait, elapsed = 100 * time.Millisecond, 300 * time.Millisecond
+	for _, step := range []time.Duration{0, time.Second, -time.Second} {
+		for _, beforeArrival := range []time.Duration{0, step} {
+			const earlier = 1000 * time.Hour
+			got := waitedSince(earlier+elapsed-wait+beforeArrival, earlier, earlier+elapsed+step, elapsed)
+			if got < 0 || got > wait || step == 0 && got != wait {
+				t.Errorf("with a step of %v, of which %v before the arrival, the wait is %v", step, beforeArrival, got)
+			}
+		}
+	}
+}

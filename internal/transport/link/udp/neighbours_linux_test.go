@@ -42,7 +42,7 @@ func sendPastDeadNeighbours(t *testing.T) {
 	}
 	defer live.Close()
 	heard := make(chan struct{})
-	go s.Receive(func([]byte, Route) { close(heard) })
+	go s.Receive(func([]byte, Route, time.Duration) { close(heard) })
 	if _, err := live.Write([]byte{1}); err != nil {
 		t.Fatal(err)
 	}

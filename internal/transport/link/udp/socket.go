@@ -66,11 +66,14 @@ type Datagram struct {
 	Peer Route
 }
 
+// A Taker is given a packet, and how long that has waited in this host to be read, or 0 if that is not known.
+type Taker = func(packet []byte, from Route, waited time.Duration)
+
 // A Socket is a node's one UDP port.
 type Socket interface {
 	// Receive passes each packet to take, which may change it but not keep it, until the socket is closed.
 	// Packets from different senders may be passed at the same time.
-	Receive(take func(packet []byte, from Route)) error
+	Receive(take Taker) error
 	// Preview, if called before Receive, may be shown a packet shortly before take gets it, to prefetch what that will need.
 	Preview(func(packet []byte))
 	// Send does not keep the packet. It drops one that cannot be sent, as the network might.
@@ -102,13 +105,13 @@ const MaxReceived = 1500
 // A Plain is a Socket that takes a system call for each packet. That is enough for a branch.
 type Plain struct{ net.PacketConn }
 
-func (s Plain) Receive(take func([]byte, Route)) error {
+func (s Plain) Receive(take Taker) error {
 	for buffer := make([]byte, MaxReceived); ; {
 		n, from, err := s.ReadFrom(buffer)
 		if err != nil {
 			return err
 		}
-		take(buffer[:n], RouteTo(from))
+		take(buffer[:n], RouteTo(from), 0)
 	}
 }
 

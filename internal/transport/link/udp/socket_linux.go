@@ -93,6 +93,7 @@ func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
 		grow(fd, each)
 		granted, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 		err = errors.Join(err, sharePort(fd), askForLocalAddress(fd, bound), unix.SetNonblock(fd, false),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer), unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout))
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -157,22 +158,21 @@ func (s *Port) Gather(pause time.Duration) { s.pause.Store(int64(pause)) }
 func readers() int { return min(max(cores.Count()/2, 1), maxReaders) }
 
 // Receive divides the sockets among the readers.
-func (s *Port) Receive(take func([]byte, Route)) error {
+func (s *Port) Receive(take Taker) error {
 	var all errgroup.Group
 	s.mu.RLock()
 	for reader, fds := range slices.Collect(slices.Chunk(s.fds, max(len(s.fds)/readers(), 1))) {
 		all.Go(func() error {
-			buffer := new(inbox)
-			for drained := time.Now(); ; {
+			for buffer := (&inbox{drained: time.Now()}); ; {
 				more, err := s.readTurns(fds, buffer, take)
 				if err != nil {
 					return err
 				}
 				now := time.Now()
 				if !more {
-					drained = now
+					buffer.drained = now
 				}
-				s.reading.note(reader, now.Sub(drained))
+				s.reading.noteBehind(reader, now.Sub(buffer.drained))
 			}
 		})
 	}
@@ -182,7 +182,7 @@ func (s *Port) Receive(take func([]byte, Route)) error {
 }
 
 // readTurns waits for packets at some sockets, and takes them. Unless there are more, it then lets the next ones gather.
-func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take func([]byte, Route)) (more bool, _ error) {
+func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take Taker) (more bool, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.fds == nil {
@@ -192,9 +192,10 @@ func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take func([]byte, Rou
 		return false, err
 	}
 	now := time.Since(waitsBegan)
-	hear := func(packet []byte, from Route) {
+	hear := func(packet []byte, from Route, waited time.Duration) {
 		s.heard.hear(from.Remote.Addr(), now)
-		take(packet, from)
+		s.reading.noteWaited(waited - s.gathering())
+		take(packet, from, waited)
 	}
 	for _, fd := range fds {
 		if fd.Revents != 0 && buffer.receive(fd.Fd, s.preview, hear) == batchSize {
@@ -230,9 +231,16 @@ const longestWait = 10 * time.Second
 var waitsBegan = time.Now()
 
 func (w *wait) note(goroutine int, d time.Duration) {
-	d = min(d, longestWait)
-	w.last[goroutine].Store(int64(d))
-	if d > 0 && d > w.left() {
+	w.noteBehind(goroutine, d)
+	w.noteWaited(d)
+}
+
+func (w *wait) noteBehind(goroutine int, d time.Duration) {
+	w.last[goroutine].Store(int64(min(d, longestWait)))
+}
+
+func (w *wait) noteWaited(d time.Duration) {
+	if d = min(d, longestWait); d > 0 && d > w.left() {
 		w.until.Store(int64(time.Since(waitsBegan) + d))
 	}
 }

@@ -31,7 +31,7 @@ func TestTheSocketReachesEitherFamily(t *testing.T) {
 		defer peer.Close()
 		socket := must(OpenPort(test.listen, receiveBuffer, untuned))
 		defer socket.Close()
-		go socket.Receive(func(packet []byte, from Route) { socket.Send(append(packet, from.String()...), from) })
+		go socket.Receive(func(packet []byte, from Route, _ time.Duration) { socket.Send(append(packet, from.String()...), from) })
 		asked := &net.UDPAddr{IP: net.ParseIP(test.asks), Port: socket.addr.Port}
 		must(peer.WriteTo([]byte("ping"), asked))
 		must(0, peer.SetReadDeadline(time.Now().Add(time.Minute)))
@@ -56,7 +56,7 @@ func TestAnUntunedHostHoldsAWaveOfReplies(t *testing.T) {
 	}
 	kept, buffer := 0, new(inbox)
 	for deadline := time.Now().Add(5 * time.Second); kept < peers*each; {
-		must(socket.readTurns(socket.fds, buffer, func([]byte, Route) { kept++ }))
+		must(socket.readTurns(socket.fds, buffer, func([]byte, Route, time.Duration) { kept++ }))
 		if time.Now().After(deadline) {
 			t.Fatalf("only %d packets were kept", kept)
 		}
@@ -82,7 +82,7 @@ func TestEachSendersPacketsStayInOrderAmongSeveralReaders(t *testing.T) {
 	var next [peers]atomic.Int32
 	var sending sync.RWMutex // holds the readers up until a whole burst is waiting
 	taken := make(chan struct{}, peers*burst)
-	go socket.Receive(func(packet []byte, _ Route) {
+	go socket.Receive(func(packet []byte, _ Route, _ time.Duration) {
 		sending.RLock()
 		defer sending.RUnlock()
 		if want := next[packet[0]].Add(1) - 1; int32(packet[1]) != want {
