@@ -141,8 +141,8 @@ func (s *etcdStore) Read(ctx context.Context, prefixes ...string) (records, erro
 // atAnyMember returns the first reply to a transaction that is safe to repeat. gRPC sends calls to the
 // members in turn, and takes 15 s to drop one that has gone silent. So while there is no reply, the
 // transaction is sent again, at growing intervals. In case etcd is only slow, the first
-// call is never given up, and only one other runs beside it. Each of those first waits for worthIt, unless that is nil.
-func atAnyMember(ctx context.Context, patience time.Duration, worthIt func(context.Context), send func(context.Context) (*etcd.TxnResponse, error)) (*etcd.TxnResponse, error) {
+// call is never given up, and only one other runs beside it. It is also sent again as soon as awaitLeader returns, unless that is nil.
+func atAnyMember(ctx context.Context, patience time.Duration, awaitLeader func(context.Context), send func(context.Context) (*etcd.TxnResponse, error)) (*etcd.TxnResponse, error) {
 	type outcome struct {
 		reply *etcd.TxnResponse
 		err   error
@@ -170,23 +170,22 @@ func atAnyMember(ctx context.Context, patience time.Duration, worthIt func(conte
 	defer endFirst()
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
+	elected := make(chan struct{}, 1)
 	for ; ; patience = min(2*patience, mostPatience) {
-		due := make(chan struct{})
-		timer := time.AfterFunc(patience, func() {
-			if worthIt != nil {
-				worthIt(waiting)
-			}
-			close(due)
-		})
 		select {
 		case got := <-first:
-			timer.Stop()
 			endOther()
 			return got.reply, got.err
-		case <-due:
-			endOther()
-			endOther = start()
+		case <-elected:
+			patience = memberPatience
+		case <-time.After(patience):
+			if await := awaitLeader; await != nil {
+				awaitLeader = nil
+				go func() { await(waiting); signal(elected) }()
+			}
 		}
+		endOther()
+		endOther = start()
 	}
 }
 
