@@ -13,7 +13,7 @@ const (
 	// store, whatever was asked. So the question's list, its next round and the next question need no further scan.
 	deepOneIn, scannedPerSlot = 64, 2500
 	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before, down to leastDepth.
-	headRatio, leastDepth = 8, 256
+	headRatio, leastDepth = 4, 256
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
 	shortHeads = 4
 )

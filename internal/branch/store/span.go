@@ -86,7 +86,7 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 		fixed[i] = amount
 	}
 	sp.mu.Unlock()
-	fetched, err := sp.fetchChanged(p, unknown)
+	fetched, err := sp.fetchFew(p, unknown)
 	if err != nil {
 		return nil, err
 	}
@@ -103,16 +103,22 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	return fixed, nil
 }
 
-// fetchChanged is fetch for the slots that a question names. Most of those may have had nothing here in the
-// window, or never anything in a rare counter. The rows then give their amounts, and no baseline is read for them.
-func (k spanKey) fetchChanged(p *Snapshot, slots []uint32) ([]uint64, error) {
+// fetchFew is fetch for the slots that a question names. It reads no baseline for those that have had nothing here in
+// the window, or never anything in a rare counter, since the rows give their amounts. Nor for those that a shared scan lists.
+func (k spanKey) fetchFew(p *Snapshot, slots []uint32) ([]uint64, error) {
 	fixed, done := make([]uint64, len(slots)), 0
-	changed, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
+	left, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
 	err := p.inChunks(slots, func(chunk []uint32) {
-		p.store.rows.Load(chunk, k.counter, rows.ValueMask, fixed[done:])
+		r, ts := p.store.rows, &p.store.tallies
+		r.Load(chunk, k.counter, rows.ValueMask, fixed[done:])
+		shared := ts.sharing.scans[k]
 		for _, slot := range chunk {
-			if fixed[done] > 0 && p.store.rows.Touched.Has(k.sinceSeq, slot) {
-				changed, places = append(changed, slot), append(places, int32(done))
+			if fixed[done] > 0 && r.Touched.Has(k.sinceSeq, slot) {
+				var found bool
+				fixed[done], found = shared.fixedOf(slot, ts.prefixes.codeAt(slot))
+				if !found {
+					left, places = append(left, slot), append(places, int32(done))
+				}
 			} else if k.ended() {
 				fixed[done] = 0
 			}
@@ -122,7 +128,7 @@ func (k spanKey) fetchChanged(p *Snapshot, slots []uint32) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	fetched, err := k.fetch(p, changed, p.paceShort)
+	fetched, err := k.fetch(p, left, p.paceShort)
 	for i, amount := range fetched {
 		fixed[places[i]] = amount
 	}

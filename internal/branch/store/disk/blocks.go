@@ -112,7 +112,12 @@ func (b *BlockFile) readIndex(trailerAt int64, m *blockMemory) error {
 	}
 	offsets, at := append(slices.Grow(m.offsets[:0], 2+len(index)/2), HeaderBytes), int64(HeaderBytes) // most lengths take two bytes
 	for len(index) > 0 {
-		length, n := binary.Uvarint(index) // lengths are so alike that its branches are foreseen
+		// Lengths are so alike that the branches are foreseen. Each read of a window opens two files, of 7,000 blocks each.
+		for len(index) > 2 && index[0] >= 0x80 && index[1] < 0x80 {
+			at += int64(index[0]&0x7f) + int64(index[1])<<7 + 4
+			offsets, index = append(offsets, at), index[2:]
+		}
+		length, n := binary.Uvarint(index)
 		if n <= 0 {
 			return b.folder.Damage(b.Name, indexAt, "the index does not fit the blocks")
 		}
