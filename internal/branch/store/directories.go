@@ -3,6 +3,7 @@ package store
 // Outlines need every item with its directory. Key files say which slots a directory has, but in no order
 // of slots, and reading rows and baselines in that order is slow. So a walk first notes the directory
 // of each slot, and then reads the values as a scan does. To spare memory it takes a range of slots at a time.
+// No question waits for an outline, and some branch is always making one. So a walk has the rank of upkeep.
 
 import (
 	"cmp"
@@ -35,6 +36,7 @@ func (t *Table) keysByDirectory(dirs item.Directories, each func(dir int, id ite
 		return err
 	}
 	defer r.close()
+	r.pace = s.pace.idle
 	var all []byte
 	for _, dir := range dirs {
 		all = coding.AppendBytes(all, []byte(dir))
@@ -89,10 +91,10 @@ func (w *directoryWalk) place(first uint32) error {
 	s := w.store
 	w.first = first
 	clear(w.places)
-	if err := s.eachKeyInMemory(w.read, w.readMemory, s.pace.read); err != nil {
+	if err := s.eachKeyInMemory(w.read, w.readMemory, s.pace.idle); err != nil {
 		return err
 	}
-	return s.eachKeyFile(w.openFile, s.pace.read)
+	return s.eachKeyFile(w.openFile, s.pace.idle)
 }
 
 func (w *directoryWalk) wants(slot uint32, home uint8) bool {

@@ -65,16 +65,18 @@ func (p *pacer) background() {
 // idle paces work for which nobody is waiting.
 func (p *pacer) idle() { p.giveWay(p.lastRead.Load()) }
 
-// giveWay rests if the last step of some other work was just now.
+// giveWay rests if the last step of some other work was just now. It then takes only half a slice at a time.
 func (p *pacer) giveWay(last int64) {
-	if p.due() && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
+	if p.ranFor(timeSlice/2) && last > 0 && p.now()-last < int64(backgroundRest) && runtime.GOMAXPROCS(0) == 1 {
 		time.Sleep(backgroundRest)
 		p.polled.Store(p.now())
 	}
 	p.step()
 }
 
-func (p *pacer) due() bool { return p.now()-p.polled.Load() >= int64(timeSlice) }
+func (p *pacer) due() bool { return p.ranFor(timeSlice) }
+
+func (p *pacer) ranFor(d time.Duration) bool { return p.now()-p.polled.Load() >= int64(d) }
 
 // step paces any other work.
 func (p *pacer) step() {

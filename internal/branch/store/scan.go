@@ -94,6 +94,7 @@ type chunkReader struct {
 	snapshot *Snapshot
 	grouping *grouping
 	division *division
+	pace     func()
 	// Of the last chunk: the selected slots, less some that have no value, and their groups if the tally has any.
 	slots, groups []uint32
 	// columns has the tally's own, and then any others. There are others only if all are dense, and the window is open.
@@ -120,7 +121,7 @@ func (r *chunkReader) addColumn(c *spanColumn, counter int) (err error) {
 }
 
 func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {
-	r := &chunkReader{tally: t, snapshot: p}
+	r := &chunkReader{tally: t, snapshot: p, pace: p.paceLong}
 	if err := r.addColumn(&r.spanColumn, t.counter); err != nil {
 		return nil, err
 	}
@@ -141,7 +142,7 @@ func (r *chunkReader) close() {
 
 func (r *chunkReader) read(chunk int) (err error) {
 	t, p, first := r.tally, r.snapshot, uint32(chunk*rows.ChunkSlots)
-	p.paceLong()
+	r.pace()
 	set := rows.AllSlots
 	if t.ended() {
 		set, err = r.baselines.later.risenSince(t.sinceSeq, chunk, t.counter)

@@ -212,6 +212,7 @@ type Store struct {
 	closeOnce sync.Once
 	pace      pacer
 	upkeepDue chan struct{}
+	caughtUp  chan struct{}
 	editions  editions
 	mover     mover
 
@@ -331,6 +332,7 @@ func newStore(opts Options) *Store {
 		unsaved:   map[uint64]*Snapshot{},
 		pace:      pacer{began: time.Now()},
 		upkeepDue: make(chan struct{}, 1),
+		caughtUp:  make(chan struct{}, 1),
 	}
 	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)

@@ -17,6 +17,8 @@ const (
 	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
 	warmSlots = 1 << 18
 	warmEvery = 10 * time.Second
+	// A burst has ended once no tallies have needed to catch up for calmAfter.
+	calmAfter = 1500 * time.Millisecond
 	// A store that gains over loadingKeys in loadingLook is being loaded.
 	loadingKeys, loadingLook = 5000, 500 * time.Millisecond
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
@@ -38,6 +40,7 @@ func (s *Store) upkeepLoop() {
 			return
 		case <-s.upkeepDue:
 			s.catchUp()
+			wake(s.caughtUp)
 		case <-ticker.C:
 			s.evict()
 			s.watchRoom()
@@ -48,8 +51,26 @@ func (s *Store) upkeepLoop() {
 
 // warmLoop is apart from upkeepLoop, since it rests between its scans.
 func (s *Store) warmLoop() {
-	for s.rest(warmEvery) {
+	for s.awaitWarming() {
 		s.warm()
+	}
+}
+
+// awaitWarming waits for warmEvery, or until a burst of updates has ended. Tallies may have fallen
+// out of the logs of changes in it, and the next questions would each scan. It reports whether the store is still open.
+func (s *Store) awaitWarming() bool {
+	var calm <-chan time.Time
+	for due := time.After(warmEvery); ; {
+		select {
+		case <-s.stop:
+			return false
+		case <-s.caughtUp:
+			calm = time.After(calmAfter)
+		case <-calm:
+			return true
+		case <-due:
+			return true
+		}
 	}
 }
 
