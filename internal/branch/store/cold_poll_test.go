@@ -25,7 +25,9 @@ type fleetBranch struct {
 
 func newFleetBranch(b *testing.B, seed uint64) *fleetBranch {
 	w, c := must(workload.New(workload.Spec{Shape: "mixed", Seed: seed, Branches: 1, Counters: *benchKeys, Rate: updatesPerSecond, Interval: time.Second})), newClock()
-	f := &fleetBranch{asker: asker{subject: openSubject(b.TempDir(), c)}, workload: w, clock: c}
+	opts := Options{Dir: b.TempDir(), Secret: testSecret, Now: c.now, Uptime: c.uptime, limits: defaultLimits}
+	opts.limits.warmRest = 100 * time.Hour // a benchmark calls warm itself, between the times that it takes
+	f := &fleetBranch{asker: asker{subject: subject{must(openAgreed(opts))}}, workload: w, clock: c}
 	f.send(int(w.Branches[0].LoadBatches), 0)
 	c.Add(3 * hour)
 	f.send(3*step+step/2, 1)

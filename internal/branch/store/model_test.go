@@ -32,7 +32,7 @@ var testSecret = item.Secret{1, 2, 3}
 var tinyLimits = limits{
 	denseCounters: 1, queueBytes: 1 << 20, minLogBytes: 1 << 10, maxLogBytes: 4 << 10, freshBytes: 2 << 10, keyFiles: 4, sortKeys: 30, invertSlots: 300,
 	undoEntries: 1 << 20, checkpointUndo: 200, changes: 1 << 10, headSlots: 600, gatherSlots: 300, placedChunks: 1, knownSlots: 400, tallies: 6, cacheBytes: 2 << 20, groups: 1 << 20, keptDirectories: 200, codes: 5,
-	treeBytes: 1 << 20, retry: time.Millisecond, moveKeys: 1 << 12, spareKeys: 1 << 20, manyKeys: 1 << 20, digestFiles: 2,
+	treeBytes: 1 << 20, warmRest: warmEvery, retry: time.Millisecond, moveKeys: 1 << 12, spareKeys: 1 << 20, manyKeys: 1 << 20, digestFiles: 2,
 	tail: tail.Limits{Grain: 2, MoveBytes: 4 << 10, RunKeys: 3000, RunBytes: 1 << 20, Head: 16, MostHead: 160, Sampled: 100, Known: 200, CacheBytes: 64 << 10, Groups: 1 << 20},
 }
 

@@ -138,6 +138,7 @@ type limits struct {
 	readyDirectories int           // in a tree that upkeep keeps ready
 	codes            int           // prefixes at once; at most 255
 	wideDirectories  int           // of those, how many upkeep keeps ready
+	warmRest         time.Duration // between looks for what to get ready
 	retry            time.Duration // after a failed checkpoint
 	moveKeys         int           // in one move to the tail
 	spareKeys        int           // that memory takes beyond MemoryKeys while others move
@@ -151,7 +152,7 @@ var defaultLimits = limits{
 	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024, spaceBytes: 4 << 20,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
-	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, readyDirectories: lowNumbers, codes: 255, wideDirectories: 32, retry: time.Second,
+	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, readyDirectories: lowNumbers, codes: 255, wideDirectories: 32, warmRest: warmEvery, retry: time.Second,
 	moveKeys: 1_300_000, spareKeys: 700_000, manyKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 

@@ -17,8 +17,8 @@ const (
 	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
 	warmSlots = 1 << 18
 	warmEvery = 10 * time.Second
-	// A burst has ended once no tallies have needed to catch up for calmAfter.
-	calmAfter = 1500 * time.Millisecond
+	// A burst has ended once no tallies have needed to catch up for one part in calmParts of that.
+	calmParts = 7
 	// A store that gains over loadingKeys in loadingLook is being loaded.
 	loadingKeys, loadingLook = 5000, 500 * time.Millisecond
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
@@ -56,16 +56,16 @@ func (s *Store) warmLoop() {
 	}
 }
 
-// awaitWarming waits for warmEvery, or until a burst of updates has ended. Tallies may have fallen
+// awaitWarming waits for the next look, or until a burst of updates has ended. Tallies may have fallen
 // out of the logs of changes in it, and the next questions would each scan. It reports whether the store is still open.
 func (s *Store) awaitWarming() bool {
 	var calm <-chan time.Time
-	for due := time.After(warmEvery); ; {
+	for due := time.After(s.opts.limits.warmRest); ; {
 		select {
 		case <-s.stop:
 			return false
 		case <-s.caughtUp:
-			calm = time.After(calmAfter)
+			calm = time.After(s.opts.limits.warmRest / calmParts)
 		case <-calm:
 			return true
 		case <-due:
