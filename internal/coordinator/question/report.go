@@ -200,7 +200,8 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 		Unverified: cmp.Or(traffic.Unverified, svc.Ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: svc.Ledger.Settings().MinCoverage,
 		Closed: scope.closed, Removed: scope.removed,
 	}
-	branches = svc.fillIn(q.calendar, p, branches, fresh)
+	hindsight := svc.hindsight(q.calendar, fresh, errors.Is(refusal, schedule.ErrWindow))
+	branches = svc.fillIn(hindsight, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
 		svc.KeepTotals(fresh)
 	}
@@ -239,6 +240,8 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 	}
 	for _, day := range days {
 		if day.Until <= q.Read.Unix() {
+			day = &totals.Record{Period: day.Period, Entries: slices.Clone(day.Entries)} // the report's objects read the original meanwhile
+			svc.NoteTotals(hindsight.Confirm(day))
 			report.Days = append(report.Days, svc.dayRow(q.calendar, day, branches))
 		}
 	}
@@ -277,6 +280,8 @@ func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Peri
 	}
 	if e := b.Sum.Entry; b.stored && e != nil && e.Flaws&(totals.Revised|totals.Refilled) != 0 {
 		m.Detail += "; its month has changed since headquarters read it"
+	} else if b.stored && e != nil && e.Flaws&totals.Unconfirmed != 0 {
+		m.Detail += "; its month may have changed since an earlier release read it"
 	}
 	if b.stored {
 		m.Detail = strings.TrimPrefix(fmt.Sprintf("%s; headquarters has %d%% of its month in full", m.Detail, 100*b.Whole/(p.Until-p.Since)), "; ")

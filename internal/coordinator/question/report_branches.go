@@ -12,7 +12,7 @@ import (
 
 // fillIn gives each branch its fresh entry, or what is stored if that is more.
 // It leaves out the removed branches that are known to have counted nothing.
-func (svc *Service) fillIn(c window.Calendar, p totals.Period, branches []*monthsBranch, fresh *totals.Record) []*monthsBranch {
+func (svc *Service) fillIn(stored *totals.Hindsight, p totals.Period, branches []*monthsBranch, fresh *totals.Record) []*monthsBranch {
 	doubted := map[string]bool{}
 	for _, b := range branches {
 		e := fresh.Of(b.Name)
@@ -23,16 +23,40 @@ func (svc *Service) fillIn(c window.Calendar, p totals.Period, branches []*month
 			doubted[b.Name] = e == nil || e.Flaws != 0 // a large fleet always has a new branch, which needs no hours
 		}
 	}
-	stored, err := svc.Totals.MonthSums(c, p, doubted, func(branch string, since, until int64) bool {
-		return slices.ContainsFunc(svc.Ledger.Mark(branch).WrittenOff, func(loss window.Period) bool { return loss.Touches(since, until) })
-	})
+	sums, err := stored.MonthSums(p, doubted, svc.hasWrittenOff)
 	svc.NoteTotals(err)
 	for _, b := range branches {
-		if sum, found := stored[b.Name]; found && !b.inDoubt && sum.Exceeds(b.Sum) {
+		if sum, found := sums[b.Name]; found && !b.inDoubt && sum.Exceeds(b.Sum) {
 			b.Sum, b.stored = sum, true
 		}
 	}
 	return slices.DeleteFunc(branches, func(b *monthsBranch) bool {
 		return b.removed && b.Whole == p.Until-p.Since && b.Values == [item.MaxCounters]uint64{}
+	})
+}
+
+func (svc *Service) hasWrittenOff(branch string, since, until int64) bool {
+	return slices.ContainsFunc(svc.Ledger.Mark(branch).WrittenOff, func(loss window.Period) bool { return loss.Touches(since, until) })
+}
+
+// hindsight returns what reads the stored totals for a month, once the branches have given their fresh ones, or have all refused it as not kept.
+func (svc *Service) hindsight(c window.Calendar, fresh *totals.Record, notKept bool) *totals.Hindsight {
+	current := svc.roster()
+	return svc.Totals.Hindsight(c, func(branch string) totals.Heard {
+		mark := svc.Ledger.Mark(branch)
+		if len(mark.Forgiven) > 0 && svc.hasWrittenOff(branch, fresh.Since, fresh.Until) {
+			return totals.Heard{Gone: true}
+		}
+		heard := totals.Heard{Gone: notKept || fresh.Of(branch) != nil || !hasEntry(current, branch)}
+		if mark.Coverage != nil {
+			heard.Seq = mark.Coverage.Seq
+		}
+		for _, tip := range mark.Tips {
+			heard.Seq = max(heard.Seq, tip.Seq)
+		}
+		if r := svc.Engine.Record(branch); r != nil && r.Head.Snapshot.Seq >= heard.Seq && r.Head.Generation >= mark.Since {
+			heard.Seq, heard.Edges, heard.LastFlaw = r.Head.Snapshot.Seq, r.Edges, r.LastFlaw()
+		}
+		return heard
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -41,7 +40,7 @@ func TestAFileOfTheFirstFormatOpensWhole(t *testing.T) {
 			}
 			for n, e := range r.Entries {
 				values := [item.MaxCounters]uint64{uint64(n + 1), uint64(p.Until - p.Since)}
-				if e.Values != values || (e.Flaws == 0) == (n == 2) || e.BytesServed != (n == 1) || e.Labels != `{"region":"north"}` || e.IsFinal() {
+				if e.Values != values || (e.Flaws == Unconfirmed) == (n == 2) || e.BytesServed != (n == 1) || e.Labels != `{"region":"north"}` || e.IsFinal() {
 					t.Fatalf("%s has %+v in %v", path, e, p)
 				}
 			}
@@ -102,20 +101,5 @@ func TestANewBackupInheritsFromOneOfTheFirstFormatAndTheOtherWayRound(t *testing
 		if !restore(t, restored, saved.Bytes()) || len(get(t, restored, december).Entries) != 4 {
 			t.Errorf("got %+v", get(t, restored, december))
 		}
-	}
-}
-
-func TestAnEntryOfTheFirstFormatIsNotWholeIfALaterOneShowsThatItLacksBatches(t *testing.T) {
-	if knownbug.Open(t, 4060, "it passes for whole") {
-		return
-	}
-	s, stale, later := newStore(t.TempDir()), entry(1, 9, 0, 0), entry(40, 500, 0, 7)
-	stale.Revision, later.Revision, later.Seq = 0, 0, 501
-	add(t, s, december, stale)
-	add(t, s, PeriodOf(utc, Month, december.Until), later)
-	sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss)
-	must(t, err)
-	if sums["a"].Whole == december.Until-december.Since {
-		t.Error("it passes for whole")
 	}
 }

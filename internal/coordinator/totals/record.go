@@ -41,6 +41,8 @@ const (
 	Revised
 	// Refilled is Revised for a revision with AfterLoss.
 	Refilled
+	// Unconfirmed means that it was read before there were revisions. See Hindsight.
+	Unconfirmed
 )
 
 // An Entry is what one branch has said of one period: the sums of the batches SinceSeq+1 to Seq of a snapshot.
@@ -120,13 +122,14 @@ func better(a, b Entry) Entry {
 	if age > 0 {
 		a, b = b, a
 	}
+	ofA, ofB := a.Flaws&^Unconfirmed, b.Flaws&^Unconfirmed
 	switch had, has := size(a.Values), size(b.Values); {
 	case age == 0 && a.Values == b.Values: // they are copies, of which one may have heeded more revisions
 		b.Flaws, b.Counters = a.Flaws|b.Flaws, max(a.Counters, b.Counters)
 		return b
-	case b.IsSettled() || has > had || has == had && b.Flaws != WrittenOff:
+	case ofB == 0 && b.SinceSeq > 0 || has > had || has == had && ofB != WrittenOff:
 		return b
-	case a.Flaws == Refilled && b.Flaws == WrittenOff && a.Values == b.Values: // a new disk has been given the same lines again
+	case ofA == Refilled && b.Flaws == WrittenOff && a.Values == b.Values: // a new disk has been given the same lines again
 		a.Flaws, a.Revision = 0, b.Revision
 	case a.Revision == 0 && b.Revision > 0: // its branch has been asked again, and cannot do better
 		a.Revision = window.FirstRevision

@@ -135,6 +135,9 @@ func (s *Store) Judge(r *Record) {
 		if e.TakenAtMillis/1000 < r.Until+window.SettleSeconds(s.config.Hour) {
 			e.Flaws |= Unfinished
 		}
+		if e.Revision == 0 {
+			e.Flaws |= Unconfirmed
+		}
 		e.Heed(r.Period, s.config.Revisions(e.Branch))
 	}
 }

@@ -128,7 +128,7 @@ func TestAMonthStaysWholeIfANewDiskIsGivenSomeOfItsLinesAgain(t *testing.T) {
 	}
 	add(t, s, days[29], entry(2, 0, WrittenOff, 50))
 	add(t, s, days[30], entry(2, 1, WrittenOff, 100))
-	sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss)
+	sums, err := s.Hindsight(utc, unheard).MonthSums(december, map[string]bool{"a": true}, noLoss)
 	must(t, err)
 	if a := sums["a"]; a.Values[1] != 3100 || a.Whole != december.Until-december.Since {
 		t.Errorf("it has %d, and %d seconds of the month are whole", a.Values[1], a.Whole)
@@ -158,7 +158,7 @@ func TestAMonthIsAddedUpFromDaysAndHoursAndIsWholeOnlyWithAllOfThem(t *testing.T
 	}
 	for i, hour := range days[30].Parts(utc) {
 		add(t, s, hour, entry(1, 5, 0, 1))
-		sums, err := s.MonthSums(utc, december, map[string]bool{"a": true, "b": true}, noLoss)
+		sums, err := s.Hindsight(utc, unheard).MonthSums(december, map[string]bool{"a": true, "b": true}, noLoss)
 		if a := sums["a"]; err != nil || len(sums) != 1 || a.Values[1] != uint64(3001+i) || a.Whole != hour.Until-december.Since {
 			t.Fatalf("after hour %d: %+v, %v", i, sums, err)
 		}
@@ -254,7 +254,7 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 		fill(day, 24)
 	}
 	for b.Loop() {
-		if sums, err := s.MonthSums(utc, december, away, noLoss); err != nil || len(sums) != 24 {
+		if sums, err := s.Hindsight(utc, unheard).MonthSums(december, away, noLoss); err != nil || len(sums) != 24 {
 			b.Fatal(len(sums), err)
 		}
 	}

@@ -71,8 +71,9 @@ const laterMonths = 120
 
 // MonthSums returns what the store has of some branches in a month. Those that began after it have all of it, with no counts.
 // Hours are read only for the branches that are true in wanted, since a large fleet's take half a second of a core.
-func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
-	sums, err := s.sums(c, month, wanted, lost)
+func (h *Hindsight) MonthSums(month Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
+	s, c := h.store, h.calendar
+	sums, err := h.sums(month, wanted, lost)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +85,7 @@ func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]boo
 	later := month
 	for i := 0; i < laterMonths && len(unknown) > 0; i++ {
 		later = PeriodOf(c, Month, later.Until)
-		record, err := s.Get(later, unknown)
+		record, err := h.get(later, unknown)
 		if err != nil {
 			return sums, err
 		}
@@ -102,8 +103,9 @@ func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]boo
 const daysAtOnce = 4
 
 // sums takes a period's own entries. Where one is absent or in doubt, the shorter periods are added up, and the larger counts.
-func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
-	record, err := s.Get(p, wanted)
+func (h *Hindsight) sums(p Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
+	s, c := h.store, h.calendar
+	record, err := h.get(p, wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +128,7 @@ func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost L
 	group.SetLimit(map[Kind]int{Month: daysAtOnce, Day: 1}[p.Kind])
 	for i, part := range parts {
 		group.Go(func() (err error) {
-			found[i], err = s.sums(c, part, unsettled, lost)
+			found[i], err = h.sums(part, unsettled, lost)
 			return err
 		})
 	}

@@ -6,6 +6,8 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 )
 
+func unheard(string) Heard { return Heard{} }
+
 func noLoss(string, int64, int64) bool { return false }
 
 func TestABranchWithNoEarlierBatchIsNewOnlyIfItHasLostNothing(t *testing.T) {
@@ -13,7 +15,7 @@ func TestABranchWithNoEarlierBatchIsNewOnlyIfItHasLostNothing(t *testing.T) {
 		s := newStore(t.TempDir())
 		add(t, s, first, entry(40, 0, 0, 100))
 		for _, hasLost := range []bool{false, true} {
-			sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, func(string, int64, int64) bool { return hasLost })
+			sums, err := s.Hindsight(utc, unheard).MonthSums(december, map[string]bool{"a": true}, func(string, int64, int64) bool { return hasLost })
 			if isWhole := sums["a"].Whole == december.Until-december.Since; err != nil || isWhole == hasLost {
 				t.Errorf("a first batch %s, with a loss %v: got %+v, %v", name, hasLost, sums, err)
 			}
@@ -26,7 +28,7 @@ func TestHoursAreReadOnlyForTheBranchesThatNeedThem(t *testing.T) {
 	add(t, s, days[0], entry(1, 5, 0, 100))
 	add(t, s, days[1].Parts(utc)[0], entry(1, 5, 0, 1))
 	for byHours, want := range map[bool]uint64{false: 100, true: 101} {
-		if sums, err := s.MonthSums(utc, december, map[string]bool{"a": byHours}, noLoss); err != nil || sums["a"].Values[1] != want {
+		if sums, err := s.Hindsight(utc, unheard).MonthSums(december, map[string]bool{"a": byHours}, noLoss); err != nil || sums["a"].Values[1] != want {
 			t.Errorf("by hours %v: got %+v, %v", byHours, sums, err)
 		}
 	}
@@ -38,7 +40,7 @@ func TestAFirstEntrySaysNothingOfEarlierTimesIfItIsFlawedOrThoseAreRevised(t *te
 		for flaws, revision := range map[Flaws]window.Revision{Gap: {}, Unfinished: {}, 0: lateLines} {
 			s := newStore(t.TempDir(), revision)
 			add(t, s, first, entry(40, 0, flaws, 100))
-			if sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss); err != nil || sums["a"].Whole > 86400 {
+			if sums, err := s.Hindsight(utc, unheard).MonthSums(december, map[string]bool{"a": true}, noLoss); err != nil || sums["a"].Whole > 86400 {
 				t.Errorf("with the flaws %b and %v: got %+v, %v", flaws, revision, sums, err)
 			}
 		}
