@@ -44,6 +44,7 @@ func (n *Node) acceptedCopy() string {
 func (n *Node) saveAccepted() error {
 	n.accepting.Lock()
 	defer n.accepting.Unlock()
+	n.fleet.NoteAcceptances()
 	now := acceptances{n.fleetID(), n.ledger.Voided(), n.rollbacks, n.ledger.WrittenOff()}
 	text, _ := json.Marshal(now) // strings and numbers cannot fail
 	if len(now.Since)+len(now.Rollbacks)+len(now.WrittenOff) == 0 || string(text) == n.accepted {

@@ -130,6 +130,9 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusInternalServerError,
 			"%s has accepted the loss, but this coordinator cannot save that: mend its disk, and if it restarts first, empty its folder views", name)
 	}
+	if !request.OnlyGaps {
+		n.fleet.Publish(ctx)
+	}
 	if !stored {
 		return httpapi.Laterf(http.StatusServiceUnavailable,
 			"%s has accepted the loss, but the fleet's store does not have that yet, so other coordinators may still use its old reports: mend the store, and it is saved by itself", name)

@@ -394,7 +394,8 @@ func (n *Node) load(ctx context.Context) error {
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
-	_ = n.ledger.PartFromOriginal(ctx) // a disk that takes no write must not stop the start
+	_ = n.ledger.PartFromOriginal(ctx)     // a disk that takes no write must not stop the start
+	_ = n.ledger.NoteRestore(ctx, n.local) // nor here
 	// A veto in etcd would stop every coordinator for what may be this one's false start.
 	if n.ledger.Roster().Version > 0 && n.fleet.DropFalseStart() && n.shared != nil && n.ledger.Outdated() == nil {
 		return errOtherFirstRoster

@@ -122,30 +122,44 @@ func TestTheOnlyBranchOfAFastCoordinatorIsBoundedInAClosedWindow(t *testing.T) {
 	})
 }
 
-func TestABranchIsBoundedInAWindowOfDaysInAnyZone(t *testing.T) {
+func TestABranchIsBoundedInAWindowOfDaysOrMonthsInAnyZone(t *testing.T) {
 	t.Parallel()
-	boundedIn := func(t *testing.T, zone string) {
-		y := newYearOfShops(t, time.Hour, 1, zone, "a", "b")
-		start := y.today()
-		for day := range 6 {
-			y.trade(start.AddDate(0, 0, day))
-		}
-		y.eventually(func() error {
-			if answer := y.hq.top(""); answer.Status != client.Exact {
-				return errors.New(summary(answer))
+	for _, zone := range []string{"UTC", "Europe/Berlin", "Asia/Kolkata"} {
+		t.Run(zone, func(t *testing.T) {
+			y := newYearOfShops(t, time.Hour, 1, zone, "a", "b")
+			start, place := y.today(), must(time.LoadLocation(zone))(t)
+			for _, day := range []int{0, 25, 55, 85, 96, 97, 98, 99, 100} {
+				y.trade(start.AddDate(0, 0, day))
+				y.eventually(func() error {
+					if answer := y.hq.top(""); answer.Status != client.Exact {
+						return errors.New(summary(answer))
+					}
+					return nil
+				})
 			}
-			return nil
+			y.stop("b")
+			y.hq.await("b", client.StateDown)
+			midnight := func(daysAgo int) time.Time {
+				year, month, day := y.today().In(place).Date()
+				return time.Date(year, month, day-daysAgo, 0, 0, 0, 0, place)
+			}
+			month := time.Date(start.Year(), start.Month()+1, 1, 0, 0, 0, 0, place)
+			// The coordinator restarts between the questions, each of which is new to it.
+			for _, w := range [][2]time.Time{{midnight(3), midnight(-1)}, {month, month.AddDate(0, 1, 0)}, {midnight(20), midnight(2)}, {midnight(0), midnight(-1)}} {
+				answer := y.hq.top("since=" + w[0].UTC().Format(time.RFC3339) + "&until=" + w[1].UTC().Format(time.RFC3339))
+				if answer.UnlistedUpper == nil {
+					t.Fatalf("b has no bounds in %v: %+v", w, answer.Missing)
+				}
+				truth, _ := y.truth(w[0], w[1], "")
+				for _, row := range answer.Items {
+					if row.Lower > truth[row.Key] || *row.Upper < truth[row.Key] {
+						t.Errorf("in %v %s has %d to %d, want %d", w, row.Key, row.Lower, *row.Upper, truth[row.Key])
+					}
+				}
+				y.hq.stop()
+				y.hq = y.startHQ(0)
+				y.hq.await("a", client.StateUp)
+			}
 		})
-		y.stop("b")
-		y.hq.await("b", client.StateDown)
-		if answer := y.hq.top("last=72h"); answer.UnlistedUpper == nil {
-			t.Errorf("b has no bounds: %+v", answer.Missing)
-		}
 	}
-	t.Run("UTC", func(t *testing.T) { boundedIn(t, "UTC") })
-	t.Run("Berlin", func(t *testing.T) {
-		if !knownbug.Open(t, 4506, "b has no bounds") {
-			boundedIn(t, "Europe/Berlin")
-		}
-	})
 }

@@ -110,3 +110,23 @@ func TestAStoredMonthHasNoFigureOfACounterThatWasAddedLater(t *testing.T) {
 		t.Errorf("the report is %s, with %+v", r.Status, r.Total)
 	}
 }
+
+func TestNoRegionIsWholeWithoutARemovedShopWhoseRegionWasNotStored(t *testing.T) {
+	y := newYearOfShops(t, time.Hour, 1, "", "a1", "a2")
+	setRoster := func(csv string) {
+		y.hq.wantReply("PUT", "/v1/roster?remove=true", csv, 200, "", "Content-Type", "text/csv")
+	}
+	setRoster("name,kbps,area\na1,100000,a\na2,100000,a\n")
+	february := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+	y.trade(february.Add(time.Hour))
+	y.trade(february.AddDate(0, 1, 1))
+	y.awaitStored(y.hq, totals.Month, february)
+	y.stop("a2")
+	setRoster("name,kbps,region\na1,100000,a\n")
+	report := must(y.hq.api.Report(t.Context(), client.ReportQuestion{Month: "2027-02", Wait: time.Minute}))(t)
+	for _, row := range report.Groups {
+		if (row.Missing > 0) != (row.Name == "a") || row.Counts["requests"] != 3 || len(report.Groups) != 2 {
+			t.Errorf("the region %q has %+v", row.Name, row)
+		}
+	}
+}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks(t *testing.T) {
@@ -63,9 +63,6 @@ func TestABranchThatIsRemovedAfterARestoreIsNamedInWindowsSinceTheBackup(t *test
 }
 
 func TestABranchThatFirstCountedAfterTheBackupIsNamedOnceItIsRemoved(t *testing.T) {
-	if knownbug.Open(t, 4504, "removed is .., want a2") {
-		return
-	}
 	removeAfterARestore(t, false)
 }
 
@@ -90,8 +87,21 @@ func removeAfterARestore(t *testing.T, countedBeforeTheBackup bool) {
 	c = r.coordinator(0, coordinatorsHour)
 	c.awaitReady()
 	must(c.api.SetRoster(t.Context(), rosterOf("a1"), client.RosterEdit{Remove: true}))(t)
-	if got := c.top("since=" + since.UTC().Format(time.RFC3339)).Removed; len(got) != 1 {
-		t.Errorf("removed is %+v, want a2", got)
+	for _, when := range []string{"at once", "after a second restore"} {
+		if got := c.top("since=" + since.UTC().Format(time.RFC3339)).Removed; len(got) != 1 {
+			t.Errorf("%s removed is %+v, want a2", when, got)
+		}
+		month := time.Unix(since.Unix()*1800, 0).UTC().Format("2006-01")
+		report := must(c.api.Report(t.Context(), client.ReportQuestion{Month: month, Wait: time.Minute}))(t)
+		if len(report.Removed)+report.Total.Removed != 1 {
+			t.Errorf("%s the report has %+v and leaves out %+v, want a2 in either", when, report.Total, report.Removed)
+		}
+		_, backup := c.do("GET", "/v1/fleet/backup", "")
+		c.stop()
+		r.check(os.WriteFile(r.path("coordinator0/fleet.db"), []byte(backup), 0o600))
+		r.writeRoster("a1")
+		c = r.coordinator(0, coordinatorsHour)
+		c.awaitReady()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // "Once accept-loss has returned, no report from before the loss bounds the branch."
@@ -187,14 +186,20 @@ func TestALoneCoordinatorThatGoesBackStillKnowsWhatWasWrittenOff(t *testing.T) {
 }
 
 func TestAnAcceptedLossOutlastsTheCoordinatorsFolderAndNote(t *testing.T) {
-	if knownbug.Open(t, 4503, "yet b is counted at seq 1") {
-		return
-	}
 	r := newRig(t, 1, "a", "b").withoutNotes()
 	c, b := loseADiskWhoseReportIsSaved(r, func() { r.copyDir("old", "coordinator0") })
 	must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
 	b.stop()
 	c.stop()
 	r.copyDir("coordinator0", "old")
-	wantNoSavedReportOfTheLostDisk(r)
+	for range 2 {
+		c = wantNoSavedReportOfTheLostDisk(r)
+		if got := c.top("").WrittenOff; len(got) != 1 || got[0].Branch != "b" {
+			t.Errorf("written_off is %+v, want b", got)
+		}
+		c.stop()
+	}
+	c = r.coordinator(0)
+	r.branch("b")
+	c.await("b", client.StateUp)
 }

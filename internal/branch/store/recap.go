@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
@@ -13,11 +14,19 @@ import (
 // recapper makes the roofs of a recap. Every increment passes through its meter, which Store.mu guards.
 type recapper struct {
 	meter *item.Meter
+	// dates has the last result of keptDates.
+	dates atomic.Pointer[stepDates]
 
 	mu sync.Mutex
 	// before bounds the batches from before the meter began. It is nil until they have been read, which was last tried in the step tried.
 	before *item.Roof
 	tried  int64
+}
+
+type stepDates struct {
+	step     int64
+	settings string
+	times    []int64
 }
 
 // Recap returns what a coordinator needs, beside outlines, to bound the snapshot in any window. Only the first call of a process reads any rows.
@@ -36,9 +45,17 @@ func (p *Snapshot) Recap() item.Recap {
 	}
 	add(item.NoWindow, item.Selection{})
 	add(item.NoStart, item.Selection{Until: r.Step + step})
-	for _, time := range window.Edges(r.Step, p.store.hourSeconds()) {
+	times := window.Edges(r.Step, p.store.hourSeconds())
+	for _, time := range times {
 		if time > item.NoStart {
 			add(time, item.Selection{Since: time})
+		}
+	}
+	for _, time := range p.keptDates(r.Step) {
+		if time <= item.NoStart || slices.Contains(times, time) {
+			continue
+		} else if since, sound := p.startOf(item.Selection{Since: time}); sound {
+			r.Dates = append(r.Dates, item.Edge{Time: time, Seq: since})
 		}
 	}
 	if r.Roofs[0].SinceSeq > 0 {
@@ -51,6 +68,16 @@ func (p *Snapshot) Recap() item.Recap {
 		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
 	}
 	return r
+}
+
+// keptDates returns the starts of the fleet's days and months that may be kept in a step, the newest first.
+func (p *Snapshot) keptDates(step int64) []int64 {
+	last := p.store.recapper.dates.Load()
+	if settings := p.manifest.Texts[SettingsText].Value; last == nil || last.step != step || last.settings != settings {
+		last = &stepDates{step, settings, p.store.zonesOf(p.manifest).Calendar(p.store.hourSeconds()).Dates(step)}
+		p.store.recapper.dates.Store(last)
+	}
+	return last.times
 }
 
 // startOf returns how many batches come before a selection's window, and whether nothing is amiss in it. It reads no rows.

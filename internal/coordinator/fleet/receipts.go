@@ -1,18 +1,21 @@
 package fleet
 
-// Besides its stamp, each branch keeps receipts: sealed copies of the revocations and settings. The hello
+// Besides its stamp, each branch keeps receipts: sealed copies of the revocations, settings and accepted losses. The hello
 // names ours, and its reply has any others, which go to the ledger. Only then do polls replace them.
 
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
 	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
@@ -26,7 +29,9 @@ const (
 // receiptText is the JSON of a receipt. Thefts has each sealed anew after one, since the old seal then counts for nothing.
 type receiptText struct {
 	fleetstate.Receipt
-	Thefts int `json:"thefts,omitempty"`
+	// WrittenOff has that field of some marks: see acceptances.go.
+	WrittenOff map[string][]window.Period `json:"written_off,omitempty"`
+	Thefts     int                        `json:"thefts,omitempty"`
 }
 
 // sealedPart is what is sealed of a receipt's text. It is too short to pass for a stamp.
@@ -45,19 +50,32 @@ type ownReceipt struct {
 type ownReceipts struct {
 	mu    sync.Mutex
 	rules roster.Rules
-	all   []ownReceipt
+	// all is nil if it has to be made again.
+	all         []ownReceipt
+	acceptances map[string]receiptText
 	// lost is what noteLostZones has kept.
 	lost client.Settings
+
+	// noting comes before mu. It guards writtenOff, from which acceptances was made. Changes counts those times.
+	noting     sync.Mutex
+	writtenOff map[string][]window.Period
+	changes    atomic.Uint64
 }
 
 func (f *Fleet) ownReceipts() []ownReceipt {
 	own, identity := &f.receipts, f.config.Identity
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	if rules := f.ledger.Rules(identity.Authority()); rules != own.rules {
-		own.rules, own.all = rules, nil
+	if rules := f.ledger.Rules(identity.Authority()); rules != own.rules || own.all == nil {
+		own.rules, own.all = rules, []ownReceipt{}
+		receipts := map[string]receiptText{}
+		maps.Copy(receipts, own.acceptances)
 		for name, receipt := range f.ledger.Receipts() {
-			text, _ := json.Marshal(receiptText{receipt, len(identity.StolenAuthorities())}) // strings cannot fail
+			receipts[name] = receiptText{Receipt: receipt}
+		}
+		for name, receipt := range receipts {
+			receipt.Thefts = len(identity.StolenAuthorities())
+			text, _ := json.Marshal(receipt) // strings cannot fail
 			own.all = append(own.all, ownReceipt{name, wire.ReceiptID(text), &wire.Receipt{Text: text, Seal: identity.Seal(sealedPart(text))}})
 		}
 		for former, next := range identity.Successors() {
@@ -87,6 +105,7 @@ func (f *Fleet) showReceipts(shown *wire.Receipts) {
 			f.noteLostZones(text.Settings)
 		case text.Settings.Version < time.Now().Add(mostVersionAhead).UnixMilli():
 			f.ledger.ShowReceipt(text.Receipt)
+			f.recallAcceptances(text.WrittenOff)
 		}
 	}
 }

@@ -10,6 +10,7 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -214,8 +215,8 @@ func (b *branch) offerStamp() (holds, awaited bool) {
 	for _, s := range b.sessions {
 		holds = holds || current && s.stamp.is(ours)
 		if s.dueStamp() != nil || !s.receipts.failing && s.dueReceipts() != nil && s.mayReplaceReceipts() {
-			if s.offered != string(ours) {
-				s.offered = string(ours)
+			if offer := fmt.Sprint(ours, b.fleet.receipts.changes.Load()); s.offered != offer {
+				s.offered = offer
 				signal(s.wake)
 			}
 			_, silent := s.conn.Pulse()

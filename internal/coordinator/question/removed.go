@@ -1,7 +1,7 @@
 package question
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,31 +15,39 @@ import (
 // removedLasts is how long a list of removed branches serves. Another coordinator's last marks of one may come late.
 const removedLasts = 10 * time.Second
 
-// removedBranches keeps the branches that have counted and are off the roster, since finding them reads every mark.
+// A removedBranch may have counted until a time, which is after its LastSeen if the store has since been restored.
+type removedBranch struct {
+	client.RemovedBranch
+	countedUntil int64
+}
+
+// removedBranches keeps the branches that may have counted and are off the roster, since finding them reads every mark.
 type removedBranches struct {
 	mu      sync.Mutex
 	version int64
 	listed  time.Time
-	all     []client.RemovedBranch
+	all     []removedBranch
 }
 
-func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []client.RemovedBranch {
+func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []removedBranch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now.Version == r.version && time.Since(r.listed) < removedLasts {
 		return r.all
 	}
-	marks := ledger.Marks()
-	for _, entry := range now.Entries {
-		delete(marks, entry.Name)
-	}
-	r.version, r.listed, r.all = now.Version, time.Now(), nil
+	marks, until := ledger.Marks(), ledger.Unheard()
 	for name, mark := range marks {
 		if mark.HasCounted() {
-			r.all = append(r.all, client.RemovedBranch{Branch: name, LastSeen: time.Unix(mark.Seen, 0).UTC()})
+			until[name] = max(until[name], mark.Seen)
 		}
 	}
-	slices.SortFunc(r.all, func(a, b client.RemovedBranch) int { return cmp.Compare(a.Branch, b.Branch) })
+	for _, entry := range now.Entries {
+		delete(until, entry.Name)
+	}
+	r.version, r.listed, r.all = now.Version, time.Now(), nil
+	for _, name := range slices.Sorted(maps.Keys(until)) {
+		r.all = append(r.all, removedBranch{client.RemovedBranch{Branch: name, LastSeen: time.Unix(marks[name].Seen, 0).UTC()}, until[name]})
+	}
 	return r.all
 }
 
@@ -57,9 +65,8 @@ func (svc *Service) removedFrom(q *Request, asked *answer.Roster) (removed []cli
 	}
 	since = max(since, svc.OldestKept())
 	for _, b := range svc.removed.list(svc.Ledger, asked) {
-		// A store that was put back does not know whom it heard after its backup.
-		if max(b.LastSeen.Unix(), svc.Restored.Unix()) >= since {
-			removed = append(removed, b)
+		if b.countedUntil >= since {
+			removed = append(removed, b.RemovedBranch)
 		}
 	}
 	return removed

@@ -206,7 +206,7 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 		svc.KeepTotals(fresh)
 	}
 
-	byValue, reasons := map[string][]*monthsBranch{}, map[string]client.Missing{}
+	reasons := map[string]client.Missing{}
 	for _, m := range traffic.Missing {
 		reasons[m.Branch] = m
 	}
@@ -226,12 +226,10 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 				report.WrittenOff = append(report.WrittenOff, *w)
 			}
 		}
-		report.Branches, byValue[b.Labels[q.Label]] = append(report.Branches, row), append(byValue[b.Labels[q.Label]], b)
+		report.Branches = append(report.Branches, row)
 	}
-	for value, members := range byValue {
-		if q.Label != "" && q.Label != NameLabel {
-			report.Groups = append(report.Groups, svc.reportRow(value, p, members...))
-		}
+	if q.Label != "" && q.Label != NameLabel {
+		report.Groups = svc.groupRows(q.Label, p, branches)
 	}
 	for _, rows := range [][]client.ReportRow{report.Groups, report.Branches} {
 		slices.SortFunc(rows, func(a, b client.ReportRow) int {
@@ -319,6 +317,27 @@ func (svc *Service) reportRow(name string, p totals.Period, members ...*monthsBr
 	}
 	row.HitRatio, row.ByteHitRatio = item.HitRatio.Of(whole), item.ByteHitRatio.Of(whole)
 	return row
+}
+
+// groupRows adds up the branches by a label. A removed one whose label was not stored counts in the
+// row with no name. It may belong in any other, so each of those has it as missing.
+func (svc *Service) groupRows(label string, p totals.Period, branches []*monthsBranch) []client.ReportRow {
+	byValue, rows := map[string][]*monthsBranch{}, []client.ReportRow{}
+	var unplaced []*monthsBranch
+	for _, b := range branches {
+		value, has := b.Labels[label]
+		byValue[value] = append(byValue[value], b)
+		if b.removed && !has {
+			unplaced = append(unplaced, &monthsBranch{removed: true})
+		}
+	}
+	for value, members := range byValue {
+		if value != "" {
+			members = append(members, unplaced...)
+		}
+		rows = append(rows, svc.reportRow(value, p, members...))
+	}
+	return rows
 }
 
 // dayRow adds up what a day's record has of some branches.

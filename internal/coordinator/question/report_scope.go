@@ -35,7 +35,7 @@ func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.
 // A monthsFleet is the roster, with the branches that have left it and those that the month's question has left out as closed.
 type monthsFleet struct {
 	roster    *answer.Roster
-	removed   []client.RemovedBranch
+	removed   []removedBranch
 	closed    []client.ClosedBranch
 	closedNow map[string]client.Closure
 }
@@ -52,10 +52,10 @@ func (f monthsFleet) choose(where map[string][]string, p totals.Period, records 
 		}
 	}
 	// A branch may leave before any of its days has been stored.
-	former := map[string]client.RemovedBranch{}
+	former := map[string]removedBranch{}
 	for name := range labels {
 		if !hasEntry(current, name) {
-			former[name] = client.RemovedBranch{Branch: name}
+			former[name] = removedBranch{RemovedBranch: client.RemovedBranch{Branch: name}}
 		}
 	}
 	for _, b := range f.removed {
@@ -95,7 +95,9 @@ func (f monthsFleet) choose(where map[string][]string, p totals.Period, records 
 			}
 			continue
 		}
-		if !counted[entry.Name] && b.LastSeen.Unix() < p.Since {
+		// One that only a restore puts in doubt is named, and not missing, or each move of the store would spoil months for good.
+		wasHeard := counted[entry.Name] || b.LastSeen.Unix() >= p.Since
+		if !wasHeard && b.countedUntil < p.Since {
 			continue
 		}
 		// Of a label that is not known, it may have had any value. One that the roster no longer has may have been renamed.
@@ -110,10 +112,10 @@ func (f monthsFleet) choose(where map[string][]string, p totals.Period, records 
 			}
 		}
 		chosen, inDoubt := chooses(known, place), len(known) < len(where)
-		if chosen && !onlyOpen {
+		if chosen && wasHeard && !onlyOpen {
 			scope.branches = append(scope.branches, &monthsBranch{Entry: entry, removed: true, inDoubt: inDoubt})
 		} else if chooses(inUse, place) {
-			scope.removed = append(scope.removed, b)
+			scope.removed = append(scope.removed, b.RemovedBranch)
 		}
 	}
 	return scope, nil

@@ -25,7 +25,10 @@ func TestAReportCountsOrNamesEveryBranchThatMayBelong(t *testing.T) {
 		roster: &answer.Roster{Labels: []string{"Region"}, Entries: []answer.Entry{
 			{Name: "leeds", Labels: in("North")}, {Name: "shut", Labels: in("West")}, {Name: "truro", Labels: in("West")},
 		}},
-		removed: []client.RemovedBranch{{Branch: "long-gone", LastSeen: time.Unix(999, 0)}, {Branch: "unstored", LastSeen: time.Unix(1000, 0)}},
+		removed: []removedBranch{
+			{client.RemovedBranch{Branch: "long-gone", LastSeen: time.Unix(999, 0)}, 999},
+			{client.RemovedBranch{Branch: "unstored", LastSeen: time.Unix(1000, 0)}, 1000},
+		},
 	}
 	// A ? follows a branch that is listed as missing, with none of its counts.
 	for query, want := range map[string]string{

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,9 @@ const FleetKey = "fleet"
 func (l *Ledger) Backup(fleet string) []byte {
 	all := l.snapshot()
 	all[FleetKey] = []byte(fleet)
+	if u := l.unheard.Load(); u != nil {
+		all[unheardKey], _ = json.Marshal(u) // strings and numbers cannot fail
+	}
 	return encodeFile(all)
 }
 

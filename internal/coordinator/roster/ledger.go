@@ -48,6 +48,8 @@ type Ledger struct {
 	view  atomic.Pointer[view]
 	marks marks
 	hints hints
+	// unheard is nil unless the store has been restored.
+	unheard atomic.Pointer[unheard]
 	// saved is marks.changes as of the last write that stored them all.
 	saved atomic.Uint64
 	// retractions counts the raises that will never be stored, because their certificates were revoked.

@@ -8,6 +8,8 @@ type Recap struct {
 	// Step is the start of the step in which the snapshot was taken, in Unix seconds.
 	Step  int64
 	Edges Edges
+	// Dates has the starts of the fleet's days and months that are not among window.Edges, the newest first.
+	Dates Edges
 	// Doubted has those that are left out only because the request's time did not confirm the branch's, as when it came late.
 	Doubted Edges
 	Roofs   []Roof

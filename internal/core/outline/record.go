@@ -148,7 +148,7 @@ func (r *Record) isBefore(head *proof.Source) bool {
 // take moves a record that nobody else has seen to a new head, with its recap.
 // If the branch's clock is slow, the head is put in its true step, and the edges that rest on that clock alone are left out.
 func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) error {
-	recap, whole, err := readRecap(m, head.Snapshot.Seq, r.Edges, hour)
+	recap, whole, err := readRecap(m, head.Snapshot.Seq, &r.History, hour)
 	if err != nil {
 		return err
 	}
@@ -159,18 +159,18 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 		// The recap is saved as if it had had them. The branch has sent no such recap, and so must not build on it.
 		times := timesOf(m.Step, hour)
 		whole = false
-		m.Edges = tellEdges(times, append(recap.Edges, kept...))
+		m.Edges, m.Dates = tellEdges(times, append(recap.Edges, kept...)), tellDates(recap.Dates)
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
 	if step := window.Step(hour); slowMillis > 0 {
 		whole = false
 		m.Step = max(head.Snapshot.TakenAtMillis+slowMillis, 0) / 1000 / step * step
 		times := timesOf(m.Step, hour)
-		m.Edges, m.Doubted = tellEdges(times, recap.Edges), nil
+		m.Edges, m.Dates, m.Doubted = tellEdges(times, recap.Edges), tellDates(recap.Dates), nil
 		recap.Step, recap.Edges, recap.Doubted = m.Step, readEdges(times, m.Edges, nil), nil
 	}
 	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
-	if !followsFrom(r.Edges, m, recap.Edges, hour) {
+	if !followsFrom(r.Edges, m, recap.Edges, hour) || !slices.Equal(r.Dates, recap.Dates) {
 		r.Base, r.BaseStep = r.Told, m.Step
 	} else if m.Step > r.BaseStep+window.Step(hour) {
 		r.Base = nil
@@ -195,7 +195,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	}
 	r.setHead(head)
 	r.Step, r.Roofs, r.Losses, r.ID = recap.Step, recap.Roofs, recap.Losses, 0
-	r.Doubted = recap.Doubted
+	r.Doubted, r.Dates = recap.Doubted, recap.Dates
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
 	}
@@ -221,7 +221,13 @@ func (r *Record) confirmed(doubted item.Edges) item.Edges {
 // Withdraws reports whether the record lacks an edge that an earlier one had, and that is still kept. The
 // branch has then found something amiss, such as a gap in its log, of which its earlier reports do not tell.
 func (r *Record) Withdraws(earlier *Record, hour int64) bool {
-	if earlier == nil || slices.Equal(r.Edges, earlier.Edges) {
+	if earlier == nil {
+		return false
+	}
+	// Dates also expire, by a calendar that only the branch knows.
+	if r.LastFlaw() != earlier.LastFlaw() && slices.ContainsFunc(earlier.Dates, func(e item.Edge) bool { return !slices.Contains(r.Dates, e) }) {
+		return true
+	} else if slices.Equal(r.Edges, earlier.Edges) {
 		return false
 	}
 	return slices.ContainsFunc(earlier.Edges, func(e item.Edge) bool {

@@ -160,8 +160,17 @@ func (l *life) read(want Want) {
 		}
 		*edges = append(*edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
+	for _, time := range datesOf(p.recap.Step) {
+		p.recap.Dates = append(p.recap.Dates, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
+	}
 	l.taken[l.millis], l.last = Point{l.epoch, uint64(len(p.batches))}, p
 	l.readAgain(want)
+}
+
+// datesOf returns three times that are off the grid. They change often, and not when the grid's hours do.
+func datesOf(step int64) []int64 {
+	newest := (step-5)/testHour*testHour - 3*testHour + 5
+	return []int64{newest, newest - testHour, newest - 2*testHour}
 }
 
 // readAgain is another read of the snapshot that has just been taken.
@@ -241,7 +250,8 @@ func (l *life) bound(s item.Selection, forgotten Point) *proof.Bounds {
 }
 
 func (l *life) selection() item.Selection {
-	edges := window.Edges(l.record.Step, testHour)[:pick(l.Rand, 4, 30, 80)]
+	edges := slices.Concat(window.Edges(l.record.Step, testHour), datesOf(l.record.Step))[pick(l.Rand, 0, 0, 0, 100):]
+	edges = edges[:min(len(edges), pick(l.Rand, 4, 30, 80))]
 	s := item.Selection{Prefix: pick(l.Rand, "", "a/", "a/x", "b/y/"), Depth: pick(l.Rand, 0, 0, 1, 2), Since: pick(l.Rand, 0, pick(l.Rand, edges...), pick(l.Rand, edges...))}
 	if until := pick(l.Rand, edges...); until > s.Since && l.IntN(3) == 0 {
 		s.Until = until
@@ -502,6 +512,7 @@ func TestFewRepliesCarryARecap(t *testing.T) {
 func TestAMalformedRecapIsRefused(t *testing.T) {
 	for name, m := range map[string]*wire.Recap{
 		"an edge ahead":    {Step: firstSecond, Edges: []int64{7}},
+		"a date ahead":     {Step: firstSecond, Edges: make([]int64, 6), Dates: []int64{5, 7}},
 		"too many edges":   {Step: firstSecond, Edges: make([]int64, 999)},
 		"a roof ahead":     {Roofs: []*wire.Roof{{SinceSeq: 2, Batches: new(uint64(1<<64 - 1))}}},
 		"too many roofs":   {Roofs: []*wire.Roof{{}, {}, {}, {}}},

@@ -13,12 +13,16 @@ import (
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // recentEdges is how many edges every recap has, and mostRoofs the most roofs that one may.
 const recentEdges, mostRoofs = 5, 3
+
+// mostDates is more than an honest branch has.
+const mostDates = window.KeptDays + window.KeptMonths + 8
 
 // MostRecapBytes bounds a recap on the wire.
 const MostRecapBytes = 2 << 10
@@ -42,6 +46,7 @@ type Teller struct {
 	// sent is the id of the last recap that was, and known that of the one which the coordinator has, or 0.
 	sent, known           uint64
 	sentEdges, knownEdges item.Edges
+	sentDates, knownDates item.Edges
 }
 
 type madeRecap struct {
@@ -65,7 +70,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	defer t.mu.Unlock()
 	t.last = made
 	if ask.GetKnown() == t.sent && t.sent != 0 {
-		t.known, t.knownEdges = t.sent, t.sentEdges
+		t.known, t.knownEdges, t.knownDates = t.sent, t.sentEdges, t.sentDates
 	}
 	if id == t.known && !ask.GetWhole() && ask.GetEarlier() == nil {
 		return nil
@@ -73,7 +78,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	if id != t.known {
 		t.known = 0
 	}
-	t.sent, t.sentEdges = id, r.Edges
+	t.sent, t.sentEdges, t.sentDates = id, r.Edges, r.Dates
 
 	end, times := p.End(), timesOf(r.Step, hour)
 	m := &wire.Recap{Id: id, Step: r.Step, Losses: r.Losses, End: &wire.LineageEnd{Run: end.Run, Seq: end.Seq, Digest: end.Digest}}
@@ -85,8 +90,10 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		m.Doubted = tellEdges(times, r.Doubted)
 	}
 	// The record may have some of the doubted edges, and would then complete it wrongly.
-	if !ask.GetWhole() && m.Doubted == nil && followsFrom(t.knownEdges, m, r.Edges, hour) {
+	if !ask.GetWhole() && m.Doubted == nil && followsFrom(t.knownEdges, m, r.Edges, hour) && slices.Equal(t.knownDates, r.Dates) {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
+	} else {
+		m.Dates = tellDates(r.Dates)
 	}
 	for _, roof := range r.Roofs {
 		told := &wire.Roof{SinceSeq: roof.SinceSeq, Full: roof.Full, Tiers: appendTiers(nil, roof), Earlier: roof.Earlier}
@@ -119,6 +126,23 @@ func tellEdges(times []int64, edges item.Edges) (told []int64) {
 		told, last = append(told, int64(seq-last)), seq
 	}
 	return told
+}
+
+func tellDates(dates item.Edges) (told []int64) {
+	var last item.Edge
+	for _, e := range dates {
+		told, last = append(told, e.Time-last.Time, int64(e.Seq-last.Seq)), e
+	}
+	return told
+}
+
+func readDates(told []int64) (dates item.Edges) {
+	var last item.Edge
+	for ; len(told) >= 2; told = told[2:] {
+		last = item.Edge{Time: last.Time + told[0], Seq: last.Seq + uint64(told[1])}
+		dates = append(dates, last)
+	}
+	return dates
 }
 
 // timesOf returns the times of a recap's edges, in their order. The caller must not change them.
@@ -165,7 +189,7 @@ func followsFrom(older item.Edges, m *wire.Recap, all item.Edges, hour int64) bo
 
 func idOf(r *item.Recap) uint64 {
 	le := binary.LittleEndian
-	content := le.AppendUint64(le.AppendUint64(make([]byte, 0, 2<<10), uint64(r.Step)), r.Losses)
+	content := le.AppendUint64(le.AppendUint64(make([]byte, 0, 3<<10), uint64(r.Step)), r.Losses)
 	for _, roof := range r.Roofs {
 		content = append(le.AppendUint64(le.AppendUint64(content, roof.SinceSeq), roof.Seq), byteOf(roof.Open))
 		for _, levels := range [...][item.MaxCounters]item.Level{roof.Most, roof.Sum} {
@@ -178,8 +202,10 @@ func idOf(r *item.Recap) uint64 {
 			content = le.AppendUint64(content, roof.Earlier)
 		}
 	}
-	for _, e := range r.Edges {
-		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
+	for _, edges := range [...]item.Edges{r.Edges, r.Dates} {
+		for _, e := range edges {
+			content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
+		}
 	}
 	for _, e := range r.Doubted {
 		content = le.AppendUint64(le.AppendUint64(content, ^uint64(e.Time)), e.Seq)
@@ -197,12 +223,15 @@ func byteOf(b bool) byte {
 var errRecap = errors.New("the recap is malformed")
 
 // readRecap returns a recap of the snapshot that ends at seq. If the older edges do not complete it, it has only those that were told, and is not whole.
-func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.Recap, whole bool, _ error) {
+func readRecap(m *wire.Recap, seq uint64, older *proof.History, hour int64) (r item.Recap, whole bool, _ error) {
 	if proto.Size(m) > MostRecapBytes || m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || m.End.GetSeq() > seq {
 		return r, false, errRecap
 	}
 	times := timesOf(m.Step, hour)
-	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older)}
+	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older.Edges), Dates: older.Dates}
+	if len(m.Edges) > recentEdges {
+		r.Dates = readDates(m.Dates)
+	}
 	if len(m.Doubted) > 0 {
 		r.Doubted = slices.DeleteFunc(readEdges(times, m.Doubted, nil), func(e item.Edge) bool { return e.Seq > seq })
 	}
@@ -221,9 +250,10 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 	}
 	whole = idOf(&r) == m.Id
 	if !whole {
-		r.Edges = readEdges(times, m.Edges, nil)
+		r.Edges, r.Dates = readEdges(times, m.Edges, nil), readDates(m.Dates)
 	}
-	if len(m.Edges) > len(times) || slices.ContainsFunc(r.Edges, func(e item.Edge) bool { return e.Seq > seq }) {
+	isAhead := func(e item.Edge) bool { return e.Seq > seq }
+	if len(m.Edges) > len(times) || len(r.Dates) > mostDates || slices.ContainsFunc(r.Edges, isAhead) || slices.ContainsFunc(r.Dates, isAhead) {
 		return r, false, errRecap
 	}
 	return r, whole, nil

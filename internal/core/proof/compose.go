@@ -19,8 +19,9 @@ type History struct {
 	// Head is that snapshot, with no selection.
 	Head Source
 	// Step is the start of the step in which it was taken.
-	Step  int64
-	Edges item.Edges
+	Step int64
+	// Edges and Dates are as in item.Recap.
+	Edges, Dates item.Edges
 	// Doubted has edges that rest on the branch's clock alone, since no request has confirmed it after them.
 	Doubted item.Edges
 	// Earlier has, by the epochs of some earlier processes, how many batches the branch has shown that it shares with each.
@@ -38,10 +39,16 @@ func (h *History) windowBy(edges item.Edges, s item.Selection) (since, end uint6
 	if s.Since == 0 && s.Until != 0 {
 		start = item.NoStart
 	}
-	since, known = edges.At(start)
+	at := func(time int64) (uint64, bool) {
+		if seq, known := edges.At(time); known {
+			return seq, true
+		}
+		return h.Dates.At(time)
+	}
+	since, known = at(start)
 	end = h.Head.Snapshot.Seq
 	if known && s.Until != 0 && s.Until <= max(h.Step, h.Head.Snapshot.TakenAtMillis/1000) {
-		end, known = edges.At(s.Until)
+		end, known = at(s.Until)
 	}
 	return min(since, end), end, known
 }

@@ -88,3 +88,15 @@ func Edges(from, hour int64) []int64 {
 	}
 	return edges
 }
+
+// Dates returns the starts of the days and months that may be kept at the time now, the newest first.
+func (c Calendar) Dates(now int64) (starts []int64) {
+	today := c.DateOf(now)
+	for d := today; d >= today-KeptDays-1; d-- {
+		starts = append(starts, c.Start(d))
+	}
+	for d := (today - KeptDays - 2).Month(); d >= today.Month().AddMonths(-KeptMonths-1); d = d.AddMonths(-1) {
+		starts = append(starts, c.Start(d))
+	}
+	return starts
+}

@@ -8,7 +8,7 @@
 
 **Fix.** The file has the written-off periods, and a start gives them back to the marks. A lone coordinator keeps a copy beside its note, which a restore leaves alone. No person is needed.
 
-A stamp for each acceptance was weighed and not built: every such restore would need `accept-roster`, and the old reports would hold again after it. [4503](4503-an-accepted-loss-and-a-whole-machine-open.md) is what remains.
+A stamp for each acceptance was weighed and not built: every such restore would need `accept-roster`, and the old reports would hold again after it. [4503](4503-an-accepted-loss-and-a-whole-machine.md) is what remains.
 
 **Test.** `TestALoneCoordinatorThatGoesBackStillKnowsWhatWasWrittenOff`.
 

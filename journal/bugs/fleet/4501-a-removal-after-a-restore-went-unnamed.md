@@ -6,7 +6,7 @@
 
 **Cause.** `removedFrom` trusted the last contact in a store that was known to be a copy.
 
-**Fix.** As for closed shops, any may have been heard until the restore. [4504](4504-a-removal-that-a-backup-hides-open.md) is what remains.
+**Fix.** As for closed shops, any may have been heard until the restore. [4504](4504-a-removal-that-a-backup-hides.md) is what remains.
 
 **Test.** `TestABranchThatIsRemovedAfterARestoreIsNamedInWindowsSinceTheBackup`.
 

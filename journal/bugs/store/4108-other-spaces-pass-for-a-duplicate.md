@@ -13,7 +13,7 @@
 | Add the spaces to the first digest | Every stored batch would differ from its replay |
 | Refuse a repeat with another `Treetop-Batch-Id` | It misses producers that send none, and refuses the same contents, which would then be counted twice |
 
-**What is left.** The second digest is in no claim. A *lost* batch that had no id can still be repaid by one that differs only in its spaces. Digests from before and after a counter was added are not compared.
+A *lost* batch that had no id could still be repaid by one that differed only in its spaces: see [5150](5150-other-spaces-pay-for-a-lost-batch.md).
 
 **Test.** `TestABatchOfALogWithOtherSpacesIsNoDuplicate`.
 

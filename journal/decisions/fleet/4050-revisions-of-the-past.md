@@ -12,7 +12,7 @@
 | Lines just after midnight | a revision each hour; **none for a minute after a period's end** | An entry that was read within that minute is not whole instead. The keeper waits two. |
 | A replay | a revision; **none** | A branch refuses windows that overlap a replay, so the stored entries would stay in doubt for good. The note passes on the lost disk's revisions, with their numbers. |
 | The same logs imported on a new disk | doubt for good; equal counts end any doubt; **equal counts end only the doubt of a revision made after the loss** | The second was my first design. It is wrong: a backup from before an import has the same counts as the stale entry. |
-| Entries of b2086de3 | all in doubt; **whole, and each fetched once more** | Doubt would lose every month of a lost disk or a removed shop. A branch's old gaps and late lines count as revision 1, which those entries lack. |
+| Entries of b2086de3 | all in doubt; **whole, and each fetched once more** | Doubt would lose every month of a lost disk or a removed shop. A branch's old gaps and late lines count as revision 1, which those entries lack. [Bug 4060](../../bugs/fleet/4060-an-older-build-left-a-stale-total.md) has since made them need proof. |
 
 **Wrong guesses.** At first every gap and late line was a revision, also in the hour under way. A log that is often out of order would have filled the list, and joins would have put whole days in doubt. The keeper first asked only branches that are `up`. One with a gap is `behind`, so its month stayed in doubt and was never fetched. An older test found that.
 
@@ -22,6 +22,5 @@ A full list first joined the two revisions that were made closest together. A mo
 
 **What is left.**
 
-- [Bug 4060](../../bugs/fleet/4060-an-older-build-left-a-stale-total-open.md): an entry that b2086de3 left stale stays so while its shop is off.
 - A revision that no coordinator has heard is lost if both the disk and the note are.
 - A backup of totals that is restored without the store's own files lacks the flaws of revisions which the mark has dropped since. That takes over 32 revisions and 30 days.

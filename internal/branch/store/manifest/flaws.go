@@ -126,7 +126,8 @@ func (l *Manifest) AssumeHindsight() {
 // loseHindsight has the ongoing loss cover the times that the batches which the store lacks of a claim may have told of.
 // A log's claim with no extras is of an earlier release, and sets no limit.
 func (l *Manifest) loseHindsight(producer string, c lineage.Claim) {
-	_, r, found := extrasOf(c)
+	x := extrasOf(c)
+	r, found := x.hindsight, x.found
 	if !found {
 		r = Hindsight{c.Batch, noLimit}
 	}

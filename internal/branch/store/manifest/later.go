@@ -112,7 +112,7 @@ func (p Progress) laterClaim() string {
 		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.Last())
 		used = len(raw)
 	}
-	if len(p.Origins)+len(p.IDs) > 0 || p.Hindsight.Batch > 0 || p.LastLine > 0 {
+	if len(p.Origins)+len(p.IDs) > 0 || p.Hindsight.Batch > 0 || p.LastLine > 0 || p.claimsSpaces() {
 		if longer := p.withExtras(raw); len(longer) <= lineage.MaxLaterBytes {
 			raw, used = longer, len(longer)
 		}

@@ -217,7 +217,7 @@ func (l *Manifest) BearsOut(producer string, c lineage.Claim) bool {
 	p := l.Producers[producer]
 	before, keptBefore := p.SumAt(c.After)
 	sum, kept := p.SumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !p.retakes(c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !p.retakes(c) && !p.spacesFail(c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -242,7 +242,7 @@ func (l *Manifest) addDigest(h BatchHeader) Progress {
 		next.IDs = last.IDs.add(h.ID, most)
 	}
 	if spaces := cmp.Or(h.Placement, &Placement{}).SpacesDigest; spaces != 0 || len(last.Spaces) > 0 {
-		next.Spaces = last.Spaces.add(uint32(spaces), most)
+		next.Spaces, next.SpacesSum = last.Spaces.add(uint32(spaces), most), last.SpacesSum.with(h.Number, spaces)
 	}
 	l.Digests = l.Digests.add(Mix(l.Digests.Last()+uint64(h.At)+uint64(h.Origin)+uint64(h.ID)<<32, next.Sums.Last()), l.Filed.trailAfter(h.Seq))
 	return next

@@ -93,7 +93,8 @@ type Progress struct {
 	// IDs has the id of each of the newest batches, from the first that had one (origins.go).
 	IDs series[uint32] `json:"ids,omitempty"`
 	// Spaces has the SpacesDigest of each of the newest batches, from the first that had one.
-	Spaces series[uint32] `json:"spaces,omitempty"`
+	Spaces    series[uint32] `json:"spaces,omitempty"`
+	SpacesSum spacesSum      `json:"spaces_sum,omitzero"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }

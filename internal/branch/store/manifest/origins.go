@@ -33,6 +33,8 @@ const (
 	timeFollows = LongestTrail
 	// idFollows is the same for an id.
 	idFollows = 2 * timeFollows
+	// spacesFollow is the same for a spacesSum, and the count is then of the batches that this covers.
+	spacesFollow = 3 * timeFollows
 )
 
 // An arrival is a batch's origin, the Unix time at which it got that, and its id. 0 is not known.
@@ -59,8 +61,8 @@ func (a arrival) excludes(b arrival) bool {
 	return a.origin != b.origin && (a.origin > Retried || a.origin == Retried && 0 < a.at && a.at < b.at)
 }
 
-// withExtras adds the producer's hindsight, its newest origins, its last id and the time of its
-// last origin to a claim's Later, which has each counter of p.Later.
+// withExtras adds the producer's hindsight, its newest origins, its last id, the time of its
+// last origin and its spacesSum to a claim's Later, which has each counter of p.Later.
 func (p Progress) withExtras(later []byte) []byte {
 	later = append(later, make([]byte, laterCounters-len(p.Later)+1)...)
 	later = binary.AppendUvarint(later, p.Hindsight.Batch)
@@ -83,6 +85,9 @@ func (p Progress) withExtras(later []byte) []byte {
 	if back, found := lastSet(p.Origins); found {
 		addIfRoom(timeFollows+back, p.arrival(back).at)
 	}
+	if p.claimsSpaces() {
+		addIfRoom(spacesFollow+p.Batch-p.SpacesSum.After, uint32(p.SpacesSum.Sum))
+	}
 	return later
 }
 
@@ -96,8 +101,16 @@ func lastSet(values series[uint32]) (back uint64, found bool) {
 	return 0, false
 }
 
-// extrasOf returns the arrivals in a claim by the numbers of their batches, and its hindsight, if it has extras.
-func extrasOf(c lineage.Claim) (arrivals map[uint64]arrival, r Hindsight, found bool) {
+// extras are what withExtras has added to a claim.
+type extras struct {
+	found bool
+	// arrivals is by the number of the batch.
+	arrivals  map[uint64]arrival
+	hindsight Hindsight
+	spaces    spacesSum
+}
+
+func extrasOf(c lineage.Claim) (x extras) {
 	raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
 	d := coding.Decoder{Rest: raw}
 	for range laterCounters {
@@ -106,31 +119,34 @@ func extrasOf(c lineage.Claim) (arrivals map[uint64]arrival, r Hindsight, found 
 		}
 	}
 	if d.Uvarint() != 0 || d.Bad {
-		return nil, r, false
+		return x
 	}
-	r.Batch = d.Uvarint()
-	if r.Batch > 0 {
-		r.Back = int64(d.Uvarint())
+	x.hindsight.Batch = d.Uvarint()
+	if x.hindsight.Batch > 0 {
+		x.hindsight.Back = int64(d.Uvarint())
 	}
-	arrivals = map[uint64]arrival{}
+	x.found, x.arrivals = true, map[uint64]arrival{}
 	for len(d.Rest) > 0 {
 		back, raw := d.Uvarint(), d.Take(4)
 		if d.Bad {
 			break
 		}
 		number, value := c.Batch-back%timeFollows, binary.LittleEndian.Uint32(raw)
-		a := arrivals[number]
+		a := x.arrivals[number]
 		switch {
 		case back < timeFollows:
 			a.origin = value
 		case back < idFollows:
 			a.origin, a.at = max(a.origin, Retried), value
-		default:
+		case back < spacesFollow:
 			a.id = value
+		default:
+			x.spaces = spacesSum{c.Batch - (back - spacesFollow), SpacesDigest(value)}
+			continue
 		}
-		arrivals[number] = a
+		x.arrivals[number] = a
 	}
-	return arrivals, r, true
+	return x
 }
 
 // retakes reports whether the producer has used the number of one of a claim's new batches for another.
@@ -138,9 +154,8 @@ func (p Progress) retakes(c lineage.Claim) bool {
 	if c.Later == lineage.LaterDropped {
 		return len(p.Origins) > 0
 	}
-	claimed, _, _ := extrasOf(c)
 	retries := 0
-	for number, theirs := range claimed {
+	for number, theirs := range extrasOf(c).arrivals {
 		if ours := p.arrival(p.Batch - number); ours.excludes(theirs) {
 			return true
 		} else if ours.origin == Retried && theirs.origin > Retried && min(ours.id, theirs.id) == 0 {
@@ -157,8 +172,7 @@ func (l *Manifest) inheritOrigins(producer string) {
 		if c.Batch != p.Batch || !l.BearsOut(producer, c) {
 			continue
 		}
-		claimed, _, _ := extrasOf(c)
-		for number, theirs := range claimed {
+		for number, theirs := range extrasOf(c).arrivals {
 			back := p.Batch - number
 			if back >= uint64(len(p.Sums)) {
 				continue
