@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/core/wire"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func TestNoEarlierReportHidesAGap(t *testing.T) {
@@ -166,9 +165,6 @@ func TestNoEarlierReportHidesAGapInTheWindowThatItComparesWith(t *testing.T) {
 }
 
 func TestAGapBetweenTwoComparedWindowsLeavesBothBounded(t *testing.T) {
-	if knownbug.Open(t, 2303, "b has no bounds in the earlier window") {
-		return
-	}
 	r := newRig(t, 1, "a", "b")
 	r.setHour(0)
 	c, _, b := r.coordinator(0), r.branch("a"), r.branch("b")

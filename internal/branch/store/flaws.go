@@ -57,7 +57,7 @@ func (g *group) inherit(n manifest.Note) {
 		}
 	}
 	news := manifest.Flaws{Lines: beyond(n.Flaws.Lines, own.Lines, 0), Losses: beyond(n.Flaws.Losses, own.Losses, from), Unlisted: unlisted}
-	news.Revisions = n.Flaws.Revisions.After(l.Revisions.Latest())
+	news.Revisions, news.Accepted = n.Flaws.Revisions.After(l.Revisions.Latest()), l.NewAcceptances(n.Flaws.Accepted)
 	for i, m := range n.Flaws.Misplaced {
 		goesOn := i < n.Flaws.Own && l.LeadsThrough(lineage.Tip{Point: n.Flaws.Of})
 		// Another record of the same time is not enough, since it spoils no window that has its batches.
@@ -66,7 +66,7 @@ func (g *group) inherit(n manifest.Note) {
 			news.Misplaced = append(news.Misplaced, m)
 		}
 	}
-	if len(news.Lines)+len(news.Misplaced)+len(news.Losses)+len(unlisted)+len(news.Revisions) > 0 {
+	if len(news.Lines)+len(news.Misplaced)+len(news.Losses)+len(unlisted)+len(news.Revisions)+len(news.Accepted) > 0 {
 		g.addEvent(manifest.Event{Flaws: &news})
 	}
 }

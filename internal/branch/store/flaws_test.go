@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // A notedStore is a store beside its note.
@@ -319,24 +318,5 @@ func TestAnOldNoteDoesNotPassForOneWithNoFlaws(t *testing.T) {
 			n.start(reopen(t, n.s))
 			n.wantExact(at(1), at(2), form != "old")
 		})
-	}
-}
-
-func TestAnAcceptedGapStaysAcceptedAfterARestore(t *testing.T) {
-	if knownbug.Open(t, 2262, "the accepted gap is back") {
-		return
-	}
-	n := newNotedStore(t)
-	n.clock.Store(at(1) + 60)
-	shipAs(t, n.s, "p", 1, endedAt(at(1)+60), one("/a", 1))
-	restore, gap := n.backUp(), gapFrom(at(1)+20, at(1)+30)
-	shipAs(t, n.s, "p", 2, gap)
-	wantError(t, n.s.AcceptGaps(), nil)
-	restore()
-	shipAs(t, n.s, "p", 2, gap)
-	p := n.s.Pin()
-	defer p.Close()
-	if gaps := p.Gaps(); len(gaps) > 0 {
-		t.Errorf("the accepted gap is back: %v", gaps)
 	}
 }

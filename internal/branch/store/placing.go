@@ -87,6 +87,9 @@ func (g *group) place(b *Batch) *manifest.Placement {
 	uncounted := b.lacksKeys || (b.partial != 0 || len(b.parts) > 0) && !b.lines.Ended.IsZero()
 	p := &manifest.Placement{Blank: b.Len() == 0 && !uncounted, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
 	p.SpacesDigest = b.spacesDigest
+	for i := range p.Gaps {
+		p.Gaps[i].By = b.producer
+	}
 	ended, strays := b.lines.Ended, b.lines.Strays
 	if p.Blank || ended.IsZero() {
 		return p

@@ -33,14 +33,29 @@ type stepDates struct {
 func (p *Snapshot) Recap() item.Recap {
 	l, step := p.manifest, p.store.stepSeconds()
 	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
-	hopeful := &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: p.known, shipped: p.shipped, passed: p.passed, logsHeld: p.logsHeld}
+	hopeful := p.reading(l, p.known)
+	gapless := p
+	if r.Gaps = p.recapGaps(); len(r.Gaps) > 0 {
+		without := *l
+		without.LogGaps = nil
+		gapless = p.reading(&without, p.confirmed)
+	}
+	addFurther := func(time int64, sel item.Selection) {
+		if since, sound := gapless.startOf(sel); sound {
+			r.Further = append(r.Further, item.Edge{Time: time, Seq: since})
+		}
+	}
 	add := func(time int64, sel item.Selection) {
 		if since, sound := p.startOf(sel); sound {
 			r.Edges = append(r.Edges, item.Edge{Time: time, Seq: since})
+			return
 		} else if p.confirmed != hopeful.confirmed {
 			if since, sound := hopeful.startOf(sel); sound {
 				r.Doubted = append(r.Doubted, item.Edge{Time: time, Seq: since})
 			}
+		}
+		if gapless != p && time != item.NoWindow {
+			addFurther(time, sel)
 		}
 	}
 	add(item.NoWindow, item.Selection{})
@@ -52,10 +67,8 @@ func (p *Snapshot) Recap() item.Recap {
 		}
 	}
 	for _, time := range p.keptDates(r.Step) {
-		if time <= item.NoStart || slices.Contains(times, time) {
-			continue
-		} else if since, sound := p.startOf(item.Selection{Since: time}); sound {
-			r.Dates = append(r.Dates, item.Edge{Time: time, Seq: since})
+		if time > item.NoStart && !slices.Contains(times, time) {
+			addFurther(time, item.Selection{Since: time})
 		}
 	}
 	if r.Roofs[0].SinceSeq > 0 {
@@ -68,6 +81,28 @@ func (p *Snapshot) Recap() item.Recap {
 		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
 	}
 	return r
+}
+
+// reading returns a snapshot that judges windows by another manifest or clock. It reads no rows.
+func (p *Snapshot) reading(l *manifest.Manifest, confirmed bool) *Snapshot {
+	return &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: confirmed, shipped: p.shipped, passed: p.passed, logsHeld: p.logsHeld}
+}
+
+// recapGaps returns periods that cover all gaps. They are of whole steps, so a gap that lasts changes a recap only once in each.
+func (p *Snapshot) recapGaps() (gaps [][2]int64) {
+	var periods []window.Period
+	step := p.store.stepSeconds()
+	for _, gap := range p.manifest.LogGaps {
+		until := gap.Until.Unix
+		if gap.Until.Provisional && !p.confirmed {
+			until = 1 << 40 // nobody knows when it ended
+		}
+		periods = append(periods, window.Period{gap.Since / step * step, until/step*step + step - 1})
+	}
+	for _, united := range window.Unite(periods, item.MostGaps) {
+		gaps = append(gaps, united)
+	}
+	return gaps
 }
 
 // keptDates returns the starts of the fleet's days and months that may be kept in a step, the newest first.

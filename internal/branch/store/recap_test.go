@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // checkRecap holds a snapshot's recap against the batches, and against its own answer for a window, which is nil if that was refused.
@@ -51,6 +54,39 @@ func (l *life) checkRecap(p *Snapshot, r *item.Recap, sel item.Selection, table 
 				l.Fatalf("in counter %d, a key has had %d under %+v", counter, hot, roof)
 			}
 		}
+	}
+}
+
+func TestARecapVouchesForJustTheWindowsThatNoGapTouches(t *testing.T) {
+	t.Parallel()
+	for gaps := range 2 * item.MostGaps {
+		t.Run(fmt.Sprint(gaps), func(t *testing.T) {
+			m, random := newShop(t), rand.New(rand.NewPCG(tier.Seed(t), uint64(gaps)))
+			for n := int64(1); n < 100; n += 1 + random.Int64N(9) {
+				m.wait(n)
+				m.ship(endedAt(minutes(n)), one("/a", 1))
+			}
+			m.wait(101)
+			for range gaps {
+				since := minutes(0) + random.Int64N(6000)
+				m.ship(gapFrom(since, since+random.Int64N(400)))
+			}
+			m.meet(0)
+			p := m.s.Pin()
+			r := p.Recap()
+			h := proof.History{Head: proof.Source{Snapshot: proof.Snapshot{Seq: p.Seq()}}, Step: r.Step, Edges: r.Edges, Further: r.Further, Gaps: r.Gaps}
+			for first := int64(0); first <= 100; first += 5 {
+				for last := first + 5; last <= 105; last += 5 {
+					sel := item.Selection{Since: minutes(first), Until: minutes(last)}
+					want, sound := p.startOf(sel)
+					// Beyond MostGaps, the time between two gaps may be lost.
+					if since, _, known := h.Window(sel); known && (!sound || since != want) || !known && sound && gaps <= item.MostGaps {
+						t.Errorf("with the gaps %v, the minutes %d to %d are known (%t) from %d, and sound (%t) from %d", r.Gaps, first, last, known, since, sound, want)
+					}
+				}
+			}
+			p.Close()
+		})
 	}
 }
 

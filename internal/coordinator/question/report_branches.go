@@ -55,7 +55,7 @@ func (svc *Service) hindsight(c window.Calendar, fresh *totals.Record, notKept b
 			heard.Seq = max(heard.Seq, tip.Seq)
 		}
 		if r := svc.Engine.Record(branch); r != nil && r.Head.Snapshot.Seq >= heard.Seq && r.Head.Generation >= mark.Since {
-			heard.Seq, heard.Edges, heard.LastFlaw = r.Head.Snapshot.Seq, slices.Concat(r.Edges, r.Dates), r.LastFlaw()
+			heard.Seq, heard.Edges, heard.LastFlaw = r.Head.Snapshot.Seq, slices.Concat(r.Edges, r.Further), r.LastFlaw()
 		}
 		return heard
 	})

@@ -8,14 +8,20 @@ type Recap struct {
 	// Step is the start of the step in which the snapshot was taken, in Unix seconds.
 	Step  int64
 	Edges Edges
-	// Dates has the starts of the fleet's days and months that are not among window.Edges, the newest first.
-	Dates Edges
+	// Further has the edges that are not among window.Edges, such as the starts of the fleet's own days and months, and
+	// those that only a gap keeps out of Edges. They hold for any window that none of Gaps touches.
+	Further Edges
+	// Gaps has the first and last second of each of at most MostGaps periods.
+	Gaps [][2]int64
 	// Doubted has those that are left out only because the request's time did not confirm the branch's, as when it came late.
 	Doubted Edges
 	Roofs   []Roof
 	// Losses counts those that the branch's disk has learned of.
 	Losses uint64
 }
+
+// MostGaps is how many periods a Recap has for all its gaps.
+const MostGaps = 4
 
 // An Edge says that Seq batches come before a Time, and that the branch knows of nothing amiss in the window from then on.
 type Edge struct {

@@ -47,7 +47,7 @@ func (r *Record) savedBase() []byte {
 // WithFullBase returns the record with a head that has all of its edges, for when the rest may not have been saved for long.
 func (r *Record) WithFullBase(hour int64) *Record {
 	next := *r
-	next.Base, _ = proto.Marshal(&wire.Recap{Step: r.Step, Edges: tellEdges(timesOf(r.Step, hour), r.Edges), Dates: tellDates(r.Dates)}) // it has only numbers
+	next.Base, _ = proto.Marshal(&wire.Recap{Step: r.Step, Edges: tellEdges(timesOf(r.Step, hour), r.Edges), Further: tellFurther(r.Further)}) // it has only numbers
 	return &next
 }
 
@@ -62,7 +62,7 @@ func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 	}
 	if len(h.Base) > 0 {
 		next.Edges, next.Base, next.BaseStep = readEdges(timesOf(base.Step, hour), base.Edges, nil), h.Base, base.Step
-		next.Dates = readDates(base.Dates)
+		next.Further = readFurther(base.Further)
 	}
 	if err := next.take(h.Source, m, 0, hour); err != nil {
 		return nil, err

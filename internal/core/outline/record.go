@@ -159,18 +159,18 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 		// The recap is saved as if it had had them. The branch has sent no such recap, and so must not build on it.
 		times := timesOf(m.Step, hour)
 		whole = false
-		m.Edges, m.Dates = tellEdges(times, append(recap.Edges, kept...)), tellDates(recap.Dates)
+		m.Edges, m.Further = tellEdges(times, append(recap.Edges, kept...)), tellFurther(recap.Further)
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
 	if step := window.Step(hour); slowMillis > 0 {
 		whole = false
 		m.Step = max(head.Snapshot.TakenAtMillis+slowMillis, 0) / 1000 / step * step
 		times := timesOf(m.Step, hour)
-		m.Edges, m.Dates, m.Doubted = tellEdges(times, recap.Edges), tellDates(recap.Dates), nil
+		m.Edges, m.Further, m.Doubted = tellEdges(times, recap.Edges), tellFurther(recap.Further), nil
 		recap.Step, recap.Edges, recap.Doubted = m.Step, readEdges(times, m.Edges, nil), nil
 	}
 	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
-	if !followsFrom(r.Edges, m, recap.Edges, hour) || !slices.Equal(r.Dates, recap.Dates) {
+	if !followsFrom(r.Edges, m, recap.Edges, hour) || !slices.Equal(r.Further, recap.Further) {
 		r.Base, r.BaseStep = r.Told, m.Step
 	} else if m.Step > r.BaseStep+window.Step(hour) {
 		r.Base = nil
@@ -195,7 +195,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	}
 	r.setHead(head)
 	r.Step, r.Roofs, r.Losses, r.ID = recap.Step, recap.Roofs, recap.Losses, 0
-	r.Doubted, r.Dates = recap.Doubted, recap.Dates
+	r.Doubted, r.Further, r.Gaps = recap.Doubted, recap.Further, recap.Gaps
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
 	}
@@ -224,8 +224,7 @@ func (r *Record) Withdraws(earlier *Record, hour int64) bool {
 	if earlier == nil {
 		return false
 	}
-	// Dates also expire, by a calendar that only the branch knows.
-	if r.LastFlaw() != earlier.LastFlaw() && slices.ContainsFunc(earlier.Dates, func(e item.Edge) bool { return !slices.Contains(r.Dates, e) }) {
+	if r.LastFlaw() != earlier.LastFlaw() && r.withdrawsFurther(earlier, hour) {
 		return true
 	} else if slices.Equal(r.Edges, earlier.Edges) {
 		return false
@@ -237,6 +236,22 @@ func (r *Record) Withdraws(earlier *Record, hour int64) bool {
 		_, doubted := r.Doubted.At(e.Time)
 		return !doubted && slices.Contains(timesOf(r.Step, hour), e.Time)
 	})
+}
+
+// withdrawsFurther is Withdraws for the further edges. Days and months expire by a calendar
+// that only the branch knows, so the caller asks only after a new flaw.
+func (r *Record) withdrawsFurther(earlier *Record, hour int64) bool {
+	isNews := func(gap [2]int64) bool {
+		last := min(gap[1], earlier.Step) // the earlier record has no edge in later steps
+		return !slices.ContainsFunc(earlier.Gaps, func(known [2]int64) bool { return known[0] <= gap[0] && last <= known[1] })
+	}
+	isGone := func(e item.Edge) bool {
+		if slices.Contains(r.Further, e) {
+			return false
+		}
+		return slices.Contains(timesOf(r.Step, hour), e.Time) || !slices.Contains(window.Edges(earlier.Step, hour), e.Time)
+	}
+	return len(earlier.Further) > 0 && slices.ContainsFunc(r.Gaps, isNews) || slices.ContainsFunc(earlier.Further, isGone)
 }
 
 // void gives up all that is not of the head itself.

@@ -161,7 +161,7 @@ func (l *life) read(want Want) {
 		*edges = append(*edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
 	for _, time := range datesOf(p.recap.Step) {
-		p.recap.Dates = append(p.recap.Dates, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
+		p.recap.Further = append(p.recap.Further, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
 	l.taken[l.millis], l.last = Point{l.epoch, uint64(len(p.batches))}, p
 	l.readAgain(want)
@@ -512,7 +512,7 @@ func TestFewRepliesCarryARecap(t *testing.T) {
 func TestAMalformedRecapIsRefused(t *testing.T) {
 	for name, m := range map[string]*wire.Recap{
 		"an edge ahead":    {Step: firstSecond, Edges: []int64{7}},
-		"a date ahead":     {Step: firstSecond, Edges: make([]int64, 6), Dates: []int64{5, 7}},
+		"a date ahead":     {Step: firstSecond, Edges: make([]int64, 6), Further: []int64{5, 7}},
 		"too many edges":   {Step: firstSecond, Edges: make([]int64, 999)},
 		"a roof ahead":     {Roofs: []*wire.Roof{{SinceSeq: 2, Batches: new(uint64(1<<64 - 1))}}},
 		"too many roofs":   {Roofs: []*wire.Roof{{}, {}, {}, {}}},

@@ -21,8 +21,8 @@ import (
 // recentEdges is how many edges every recap has, and mostRoofs the most roofs that one may.
 const recentEdges, mostRoofs = 5, 3
 
-// mostDates is more than an honest branch has.
-const mostDates = window.KeptDays + window.KeptMonths + 8
+// mostFurther is more than an honest branch has.
+const mostFurther = 200
 
 // MostRecapBytes bounds a recap on the wire.
 const MostRecapBytes = 2 << 10
@@ -44,9 +44,9 @@ type Teller struct {
 	// last saves making a recap again, since the reads of one call share their snapshot.
 	last madeRecap
 	// sent is the id of the last recap that was, and known that of the one which the coordinator has, or 0.
-	sent, known           uint64
-	sentEdges, knownEdges item.Edges
-	sentDates, knownDates item.Edges
+	sent, known               uint64
+	sentEdges, knownEdges     item.Edges
+	sentFurther, knownFurther item.Edges
 }
 
 type madeRecap struct {
@@ -70,7 +70,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	defer t.mu.Unlock()
 	t.last = made
 	if ask.GetKnown() == t.sent && t.sent != 0 {
-		t.known, t.knownEdges, t.knownDates = t.sent, t.sentEdges, t.sentDates
+		t.known, t.knownEdges, t.knownFurther = t.sent, t.sentEdges, t.sentFurther
 	}
 	if id == t.known && !ask.GetWhole() && ask.GetEarlier() == nil {
 		return nil
@@ -78,7 +78,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	if id != t.known {
 		t.known = 0
 	}
-	t.sent, t.sentEdges, t.sentDates = id, r.Edges, r.Dates
+	t.sent, t.sentEdges, t.sentFurther = id, r.Edges, r.Further
 
 	end, times := p.End(), timesOf(r.Step, hour)
 	m := &wire.Recap{Id: id, Step: r.Step, Losses: r.Losses, End: &wire.LineageEnd{Run: end.Run, Seq: end.Seq, Digest: end.Digest}}
@@ -90,10 +90,13 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		m.Doubted = tellEdges(times, r.Doubted)
 	}
 	// The record may have some of the doubted edges, and would then complete it wrongly.
-	if !ask.GetWhole() && m.Doubted == nil && followsFrom(t.knownEdges, m, r.Edges, hour) && slices.Equal(t.knownDates, r.Dates) {
+	if !ask.GetWhole() && m.Doubted == nil && followsFrom(t.knownEdges, m, r.Edges, hour) && slices.Equal(t.knownFurther, r.Further) {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
 	} else {
-		m.Dates = tellDates(r.Dates)
+		m.Further = tellFurther(r.Further)
+	}
+	for _, gap := range r.Gaps {
+		m.Gaps = append(m.Gaps, gap[:]...)
 	}
 	for _, roof := range r.Roofs {
 		told := &wire.Roof{SinceSeq: roof.SinceSeq, Full: roof.Full, Tiers: appendTiers(nil, roof), Earlier: roof.Earlier}
@@ -128,21 +131,21 @@ func tellEdges(times []int64, edges item.Edges) (told []int64) {
 	return told
 }
 
-func tellDates(dates item.Edges) (told []int64) {
+func tellFurther(further item.Edges) (told []int64) {
 	var last item.Edge
-	for _, e := range dates {
+	for _, e := range further {
 		told, last = append(told, e.Time-last.Time, int64(e.Seq-last.Seq)), e
 	}
 	return told
 }
 
-func readDates(told []int64) (dates item.Edges) {
+func readFurther(told []int64) (further item.Edges) {
 	var last item.Edge
 	for ; len(told) >= 2; told = told[2:] {
 		last = item.Edge{Time: last.Time + told[0], Seq: last.Seq + uint64(told[1])}
-		dates = append(dates, last)
+		further = append(further, last)
 	}
-	return dates
+	return further
 }
 
 // timesOf returns the times of a recap's edges, in their order. The caller must not change them.
@@ -202,10 +205,13 @@ func idOf(r *item.Recap) uint64 {
 			content = le.AppendUint64(content, roof.Earlier)
 		}
 	}
-	for _, edges := range [...]item.Edges{r.Edges, r.Dates} {
+	for _, edges := range [...]item.Edges{r.Edges, r.Further} {
 		for _, e := range edges {
 			content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
 		}
+	}
+	for _, gap := range r.Gaps {
+		content = le.AppendUint64(le.AppendUint64(content, uint64(gap[0])), uint64(gap[1]))
 	}
 	for _, e := range r.Doubted {
 		content = le.AppendUint64(le.AppendUint64(content, ^uint64(e.Time)), e.Seq)
@@ -224,13 +230,16 @@ var errRecap = errors.New("the recap is malformed")
 
 // readRecap returns a recap of the snapshot that ends at seq. If the older edges do not complete it, it has only those that were told, and is not whole.
 func readRecap(m *wire.Recap, seq uint64, older *proof.History, hour int64) (r item.Recap, whole bool, _ error) {
-	if proto.Size(m) > MostRecapBytes || m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || m.End.GetSeq() > seq {
+	if proto.Size(m) > MostRecapBytes || m.Step < 0 || m.Step > 1<<40 || len(m.Roofs) > mostRoofs || len(m.Gaps) > 2*item.MostGaps || m.End.GetSeq() > seq {
 		return r, false, errRecap
 	}
 	times := timesOf(m.Step, hour)
-	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older.Edges), Dates: older.Dates}
+	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older.Edges), Further: older.Further}
+	for gaps := m.Gaps; len(gaps) >= 2; gaps = gaps[2:] {
+		r.Gaps = append(r.Gaps, [2]int64(gaps))
+	}
 	if len(m.Edges) > recentEdges {
-		r.Dates = readDates(m.Dates)
+		r.Further = readFurther(m.Further)
 	}
 	if len(m.Doubted) > 0 {
 		r.Doubted = slices.DeleteFunc(readEdges(times, m.Doubted, nil), func(e item.Edge) bool { return e.Seq > seq })
@@ -250,10 +259,10 @@ func readRecap(m *wire.Recap, seq uint64, older *proof.History, hour int64) (r i
 	}
 	whole = idOf(&r) == m.Id
 	if !whole {
-		r.Edges, r.Dates = readEdges(times, m.Edges, nil), readDates(m.Dates)
+		r.Edges, r.Further = readEdges(times, m.Edges, nil), readFurther(m.Further)
 	}
 	isAhead := func(e item.Edge) bool { return e.Seq > seq }
-	if len(m.Edges) > len(times) || len(r.Dates) > mostDates || slices.ContainsFunc(r.Edges, isAhead) || slices.ContainsFunc(r.Dates, isAhead) {
+	if len(m.Edges) > len(times) || len(r.Further) > mostFurther || slices.ContainsFunc(r.Edges, isAhead) || slices.ContainsFunc(r.Further, isAhead) {
 		return r, false, errRecap
 	}
 	return r, whole, nil

@@ -20,8 +20,9 @@ type History struct {
 	Head Source
 	// Step is the start of the step in which it was taken.
 	Step int64
-	// Edges and Dates are as in item.Recap.
-	Edges, Dates item.Edges
+	// Edges, Further and Gaps are as in item.Recap.
+	Edges, Further item.Edges
+	Gaps           [][2]int64
 	// Doubted has edges that rest on the branch's clock alone, since no request has confirmed it after them.
 	Doubted item.Edges
 	// Earlier has, by the epochs of some earlier processes, how many batches the branch has shown that it shares with each.
@@ -43,7 +44,10 @@ func (h *History) windowBy(edges item.Edges, s item.Selection) (since, end uint6
 		if seq, known := edges.At(time); known {
 			return seq, true
 		}
-		return h.Dates.At(time)
+		if slices.ContainsFunc(h.Gaps, func(gap [2]int64) bool { return gap[1] >= s.Since && (s.Until == 0 || gap[0] < s.Until) }) {
+			return 0, false
+		}
+		return h.Further.At(time)
 	}
 	since, known = at(start)
 	end = h.Head.Snapshot.Seq

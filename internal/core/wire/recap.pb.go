@@ -103,8 +103,10 @@ type Recap struct {
 	Follows bool `protobuf:"varint,7,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The doubted edges, in the form of edges. It is empty if there are none, and else has every time.
 	Doubted []int64 `protobuf:"zigzag64,170,rep,packed,name=doubted,proto3" json:"doubted,omitempty"`
-	// For each of item.Recap.Dates, its time and then its seq, as differences from the one before. They are sent only with all the edges.
-	Dates         []int64 `protobuf:"zigzag64,171,rep,packed,name=dates,proto3" json:"dates,omitempty"`
+	// For each further edge, its time and then its seq, as differences from the one before. They are sent only with all the edges.
+	Further []int64 `protobuf:"zigzag64,171,rep,packed,name=further,proto3" json:"further,omitempty"`
+	// The first and last second of each gap. Every recap has them.
+	Gaps          []int64 `protobuf:"varint,172,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,9 +197,16 @@ func (x *Recap) GetDoubted() []int64 {
 	return nil
 }
 
-func (x *Recap) GetDates() []int64 {
+func (x *Recap) GetFurther() []int64 {
 	if x != nil {
-		return x.Dates
+		return x.Further
+	}
+	return nil
+}
+
+func (x *Recap) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -358,7 +367,7 @@ const file_recap_proto_rawDesc = "" +
 	"\bRecapAsk\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\x06R\x05known\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x122\n" +
-	"\aearlier\x18\x03 \x01(\v2\x18.treetop.wire.LineageEndR\aearlier\"\xfb\x01\n" +
+	"\aearlier\x18\x03 \x01(\v2\x18.treetop.wire.LineageEndR\aearlier\"\x94\x02\n" +
 	"\x05Recap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -367,8 +376,9 @@ const file_recap_proto_rawDesc = "" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12*\n" +
 	"\x03end\x18\x06 \x01(\v2\x18.treetop.wire.LineageEndR\x03end\x12\x18\n" +
 	"\afollows\x18\a \x01(\bR\afollows\x12\x19\n" +
-	"\adoubted\x18\xaa\x01 \x03(\x12R\adoubted\x12\x15\n" +
-	"\x05dates\x18\xab\x01 \x03(\x12R\x05dates\"\xaa\x01\n" +
+	"\adoubted\x18\xaa\x01 \x03(\x12R\adoubted\x12\x19\n" +
+	"\afurther\x18\xab\x01 \x03(\x12R\afurther\x12\x13\n" +
+	"\x04gaps\x18\xac\x01 \x03(\x03R\x04gaps\"\xaa\x01\n" +
 	"\x04Roof\x12\x1b\n" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x1d\n" +
 	"\abatches\x18\x02 \x01(\x04H\x00R\abatches\x88\x01\x01\x12\x16\n" +

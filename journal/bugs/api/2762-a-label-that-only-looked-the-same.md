@@ -10,4 +10,4 @@
 
 **Test.** `textfile.TestFoldJoinsOnlyNamesThatLookAlike`.
 
-**What is left.** Letters of two scripts that look alike stay apart, as do "Zürich" and "Zurich". `treetop branches` shows both values.
+Since [5152](5152-a-letter-of-another-script-split-a-region.md) it ignores the script of letters that look alike too.

@@ -8,7 +8,7 @@
 
 In any zone, a month that began over 35 days ago had none either.
 
-**Fix.** A recap also has the starts of the branch's own days and months that are off the UTC grid, each with its time. So the two ends need not agree on the calendar. They travel only with a full list of edges. Outlines still go by UTC days, so these bounds are loose.
+**Fix.** A recap also has *further edges*: the starts of the branch's own days and months that are off the UTC grid, each with its time. So the two ends need not agree on the calendar. They travel only with a full list of edges. Outlines still go by UTC days, so these bounds are loose.
 
 **Test.** `TestABranchIsBoundedInAWindowOfDaysOrMonthsInAnyZone`, and `outline.TestRecordsAgreeWithBruteForce`.
 

@@ -32,6 +32,8 @@ type Flaws struct {
 	Unlisted map[string]Hindsight `json:"unlisted,omitempty"`
 	// Revisions keep their numbers, since a replay makes none.
 	Revisions window.Revisions `json:"revisions,omitempty"`
+	// Accepted is LogRecords.AcceptedGaps.
+	Accepted map[string]lineage.Claim `json:"accepted,omitempty"`
 	// Of is, in a note, the end of the lineage whose batches have told of no others.
 	Of lineage.Point `json:"of,omitzero"`
 }
@@ -45,7 +47,7 @@ func (l *Manifest) Flaws() Flaws {
 			f.Misplaced = append(f.Misplaced, Misplaced{gap.Period(), gap.Late})
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, l.Revisions, lineage.Point{Run: l.Runs.Last(), Seq: l.Seq}}
+	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, l.Revisions, l.AcceptedGaps, lineage.Point{Run: l.Runs.Last(), Seq: l.Seq}}
 }
 
 // unite returns in order at most MaxLogRecords periods that cover the given ones.
@@ -77,6 +79,7 @@ func (l *Manifest) AddFlaws(f *Flaws) {
 		l.addUnlisted(producer, r)
 	}
 	l.addRevisions(f.Revisions)
+	l.inheritAcceptances(f.Accepted)
 	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/window"
 )
 
@@ -19,6 +20,8 @@ const MaxLogRecords = 256
 type LogRecords struct {
 	LogGaps   []LogGap    `json:"log_gaps,omitempty"`
 	Misplaced []Misplaced `json:"misplaced,omitempty"`
+	// AcceptedGaps has, by producer, the batches whose gaps have been accepted (acceptedgaps.go).
+	AcceptedGaps map[string]lineage.Claim `json:"accepted_gaps,omitempty"`
 	// BytesServed spans the batches whose logs did not say what the cache had fetched.
 	BytesServed item.Span `json:"bytes_served,omitzero"`
 	// Imported is kept for shippers, which must not count those lines again.
@@ -34,6 +37,8 @@ type LogGap struct {
 	// Seq is that of the batch that told of it.
 	Seq      uint64 `json:"seq,omitempty"`
 	Accepted bool   `json:"accepted,omitempty"`
+	// By is the producer whose batches told of all of it, or empty.
+	By string `json:"by,omitempty"`
 	// Late is set if it stands for the misplaced lines of these batches of another disk, to which they are no gap.
 	Late item.Span `json:"late,omitzero"`
 }
@@ -96,6 +101,9 @@ func (g LogGap) Period() window.Period { return window.Period{g.Since, g.Until.U
 func (g LogGap) Join(later LogGap) LogGap {
 	later.Since, later.Accepted, later.Late = min(g.Since, later.Since), g.Accepted && later.Accepted, item.Span{}
 	later.Until = Moment{max(g.Until.Unix, later.Until.Unix), g.Until.Provisional || later.Until.Provisional}
+	if g.By != later.By {
+		later.By = ""
+	}
 	return later
 }
 
@@ -114,11 +122,4 @@ func (m Misplaced) Eludes(sel item.Selection, since, until uint64) bool {
 // Intrudes reports whether it may have some that it should not.
 func (m Misplaced) Intrudes(sel item.Selection, since, until uint64) bool {
 	return m.Batches.Overlaps(since, until) && !m.Ended.Within(sel.Since, sel.Until)
-}
-
-func (r *LogRecords) acceptGaps() {
-	r.LogGaps = slices.Clone(r.LogGaps)
-	for i := range r.LogGaps {
-		r.LogGaps[i].Accepted = true
-	}
 }

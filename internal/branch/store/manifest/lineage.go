@@ -290,11 +290,15 @@ func (l *Manifest) LeadsThrough(t lineage.Tip) bool {
 	return found && t.Seq <= end && !l.Contradicts(t)
 }
 
+func (p Progress) claim() lineage.Claim {
+	return lineage.Claim{Batch: p.Batch, After: p.After, Sum: p.Sums.Last(), Later: p.laterClaim()}
+}
+
 func (l *Manifest) Tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.Last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.Last(), Later: last.laterClaim()}
+			t.Claims[producer] = last.claim()
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

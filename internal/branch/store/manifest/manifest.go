@@ -179,6 +179,7 @@ func (l *Manifest) AddBatch(h BatchHeader) {
 	l.addBatch5(h)
 	l.keepStarts(h.Producer)
 	l.inheritOrigins(h.Producer)
+	l.acceptAgain(h.Producer)
 	l.Pay(l, h.Producer)
 	l.regainLines(h.Producer)
 	l.settle(h.At)
