@@ -114,7 +114,7 @@ func TestAStoredMonthHasNoFigureOfACounterThatWasAddedLater(t *testing.T) {
 func TestNoRegionIsWholeWithoutARemovedShopWhoseRegionWasNotStored(t *testing.T) {
 	y := newYearOfShops(t, time.Hour, 1, "", "a1", "a2")
 	setRoster := func(csv string) {
-		y.hq.wantReply("PUT", "/v1/roster?remove=true", csv, 200, "", "Content-Type", "text/csv")
+		must(y.hq.api.SetRoster(t.Context(), []byte(csv), client.RosterEdit{Remove: true, Overwrite: true}))(t)
 	}
 	setRoster("name,kbps,area\na1,100000,a\na2,100000,a\n")
 	february := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)

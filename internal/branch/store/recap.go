@@ -35,7 +35,8 @@ func (p *Snapshot) Recap() item.Recap {
 	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
 	hopeful := p.reading(l, p.known)
 	gapless := p
-	if r.Gaps = p.recapGaps(); len(r.Gaps) > 0 {
+	r.Gaps = p.recapGaps()
+	if len(r.Gaps) > 0 {
 		without := *l
 		without.LogGaps = nil
 		gapless = p.reading(&without, p.confirmed)
