@@ -200,6 +200,15 @@ func TestAnAcceptedLossOutlastsTheCoordinatorsFolderAndNote(t *testing.T) {
 		c.stop()
 	}
 	c = r.coordinator(0)
+	b = r.branch("b")
+	c.await("b", client.StateUp)
+	// A second loss is noticed, and can be accepted.
+	b.send("later", 1, "/v/later", 1)
+	c.awaitTop("prefix=/v/later", "exact /v/later=1")
+	b.stop()
+	r.wipe("b")
 	r.branch("b")
+	c.await("b", client.StateBehind, "behind")
+	must(c.api.AcceptLoss(t.Context(), "b", "the disk died again"))(t)
 	c.await("b", client.StateUp)
 }

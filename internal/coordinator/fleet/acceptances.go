@@ -22,7 +22,10 @@ func (f *Fleet) NoteAcceptances() {
 	own.noting.Lock()
 	defer own.noting.Unlock()
 	periods := f.ledger.WrittenOff()
-	maps.DeleteFunc(periods, func(branch string, _ []window.Period) bool { return len(f.ledger.Mark(branch).Forgiven) == 0 }) // gaps void no report
+	maps.DeleteFunc(periods, func(branch string, _ []window.Period) bool {
+		mark := f.ledger.Mark(branch)
+		return len(mark.Forgiven) == 0 && mark.Since == 0 // it has had only gaps, which void no report
+	})
 	if maps.EqualFunc(periods, own.writtenOff, slices.Equal) {
 		return
 	}
