@@ -72,3 +72,4 @@
 | [4311](4311-a-late-start-passed-for-a-whole-month.md) | A late start passed for a whole month, and a history dropped months |
 | [4602](4602-a-removed-shop-lost-its-labels.md) | A removed shop lost its labels in its last month |
 | [4505](4505-the-doctor-passed-uncounted-shops.md) | The doctor passed shops that were not counted |
+| [5152](5152-a-letter-of-another-script-split-a-region.md) | A letter of another script split a region |

@@ -172,12 +172,13 @@
 | [4057](4057-a-backup-replaced-the-only-totals.md) | A backup replaced the only copy of a removed shop's totals |
 | [4058](4058-stored-counters-were-mislabelled.md) | Stored totals were read under other counters' names |
 | [4059](4059-a-change-of-zone-moved-the-past.md) | A change of zone moved months that had been counted |
-| [4060](4060-an-older-build-left-a-stale-total-open.md) | A total that b2086de3 left stale passes for whole until its shop answers (open) |
 | [4202](4202-a-day-read-during-an-import-stayed-incomplete.md) | A day that was fetched during an import stayed incomplete |
 | [4277](4277-a-torn-line-spoilt-a-lost-disks-months.md) | A torn line on a new machine spoilt every stored month |
 | [4601](4601-kept-logs-spoil-a-stored-month-open.md) | Logs that are read again after a dead disk make a stored month incomplete (open) |
 | [4500](4500-a-restore-forgot-an-accepted-loss.md) | A restore forgot an accepted loss |
 | [4501](4501-a-removal-after-a-restore-went-unnamed.md) | A removal after a restore went unnamed |
-| [4503](4503-an-accepted-loss-and-a-whole-machine-open.md) | An accepted loss is forgotten when a coordinator's whole machine goes back (open) |
-| [4504](4504-a-removal-that-a-backup-hides-open.md) | A removed shop goes unnamed if the backup is older than its first count (open) |
 | [4285](4285-a-standing-answer-was-younger-than-its-window.md) | A standing answer was younger than its window |
+| [4060](4060-an-older-build-left-a-stale-total.md) | A total that b2086de3 left stale passes for whole until its shop answers |
+| [4503](4503-an-accepted-loss-and-a-whole-machine.md) | An accepted loss is forgotten when a coordinator's whole machine goes back |
+| [4504](4504-a-removal-that-a-backup-hides.md) | A removed shop goes unnamed if the backup is older than its first count |
+| [5151](5151-a-region-looked-whole-without-a-removed-shop.md) | A region looked whole without a removed shop whose label was not stored |

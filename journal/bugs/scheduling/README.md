@@ -78,7 +78,6 @@
 | [2053](2053-two-more-ways-to-forget-a-gap.md) | Two more ways to forget a gap |
 | [2154](2154-a-second-asking-was-refused.md) | A second asking was refused for the wait that it had spent |
 | [2160](2160-a-slow-list-is-dropped-before-the-wait-ends-open.md) | A slow list is dropped before the wait ends (open) |
-| [2303](2303-a-gap-between-compared-windows-open.md) | A gap between compared windows takes bounds away (open) |
 | [2400](2400-an-overrun-named-no-wait.md) | A round that only turned out too long named no wait |
 | [2500](2500-wording-counted-as-slow-reading.md) | The time to word a reply counted as its asker's |
 | [3200](3200-a-head-without-its-recap.md) | A missing branch was bounded by an old roof |
@@ -99,3 +98,4 @@
 | [4008](4008-each-layer-had-its-own-deadline.md) | Each layer had a deadline of its own, or none |
 | [4276](4276-a-branch-that-sent-pages-was-late.md) | A branch that was sending pages was called late |
 | [4603](4603-one-slow-link-holds-up-all-totals-open.md) | One slow link holds up the totals of every shop (open) |
+| [2303](2303-a-gap-between-compared-windows.md) | A gap between compared windows takes bounds away |

@@ -135,7 +135,6 @@
 | [1904](1904-a-new-batch-pays-for-a-retried-one.md) | A new batch pays for a lost one that came in a retry |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
 | [2052](2052-a-second-start-in-a-repair-spoiled-old-windows.md) | A second start in a repair spoiled old windows |
-| [2262](2262-a-restore-brings-back-an-accepted-gap-open.md) | A restore brings back an accepted gap (open) |
 | [2061](2061-a-slow-clock-disowns-a-retry-open.md) | A slow clock makes a true retry pass for another batch (open) |
 | [2063](2063-two-arrivals-with-no-order.md) | A new batch still pays for a retried one, if the clock cannot order them |
 | [2800](2800-a-late-tip-prolonged-a-loss.md) | A late tip made a replayed loss last until it came |
@@ -154,3 +153,5 @@
 | [4105](4105-the-costliest-questions-pass-400-mb-open.md) | The costliest questions still take a branch past 400 MB (open) |
 | [4109](4109-an-empty-backup-needed-a-person.md) | The restore of an empty backup needed a person |
 | [4108](4108-other-spaces-pass-for-a-duplicate.md) | A log's batch with other counts by status passed for a duplicate |
+| [2262](2262-a-restore-brings-back-an-accepted-gap.md) | A restore brings back an accepted gap |
+| [5150](5150-other-spaces-pay-for-a-lost-batch.md) | A log's batch with other counts by status paid for a lost one |

@@ -30,4 +30,4 @@
 | [4259](4259-a-boot-moved-imported-months.md) | A boot moved imported months out of their windows |
 | [4260](4260-a-slow-boot-lost-a-midnight.md) | A midnight that a boot with a slow clock had crossed was kept for only five weeks |
 | [4502](4502-a-theft-lost-the-zone-of-the-past.md) | A theft lost the zone of the past |
-| [4506](4506-no-bounds-outside-utc-open.md) | Outside UTC, a missing branch has no bounds in a window of days (open) |
+| [4506](4506-no-bounds-outside-utc.md) | Outside UTC, a missing branch has no bounds in a window of days |
