@@ -21,30 +21,21 @@ type wordy struct {
 	*scanned
 	keyReads   *atomic.Int64
 	refuseTemp *atomic.Bool
-	free       *atomic.Uint64
+	disk       *roomFS
 	rng        *rand.Rand
 }
 
-// A sizedFS says that so many bytes are free.
-type sizedFS struct {
-	vfs.FS
-	free *atomic.Uint64
-}
-
-func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: fs.free.Load()}, nil
-}
-
 func newWordy(t *testing.T) wordy {
-	w := wordy{keyReads: new(atomic.Int64), refuseTemp: new(atomic.Bool), free: new(atomic.Uint64), rng: rand.New(rand.NewPCG(1, 2))}
+	w := wordy{keyReads: new(atomic.Int64), refuseTemp: new(atomic.Bool), rng: rand.New(rand.NewPCG(1, 2))}
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if w.refuseTemp.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, disk.TempSuffix) {
 			return errorfs.ErrInjected
 		}
 		return nil
 	}))
-	w.free.Store(10 * roomForWords)
-	opts := testOptions(readsFS{sizedFS{fs, w.free}, disk.KeysKind, w.keyReads}, newClock())
+	w.disk = &roomFS{FS: fs}
+	w.disk.room.Store(10 * roomForWords)
+	opts := testOptions(readsFS{w.disk, disk.KeysKind, w.keyReads}, newClock())
 	opts.limits = defaultLimits
 	opts.limits.freshBytes = 1
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}
@@ -134,7 +125,7 @@ func TestIndexesGiveTheirRoomToUpdates(t *testing.T) {
 	t.Parallel()
 	w := newWordy(t)
 	for _, step := range []struct{ quarters, indexed int }{{3, 0}, {4, 1}, {3, 1}, {2, 0}} {
-		w.free.Store(uint64(step.quarters) * roomForWords / 4)
+		w.disk.room.Store(uint64(step.quarters) * roomForWords / 4)
 		w.yieldRoom()
 		w.indexWords()
 		w.ask(item.Selection{Filter: item.Filter{Contains: "sale"}})
