@@ -52,7 +52,7 @@ By `BenchmarkFirstReadParts`, medians of three. The second figure is for a new w
 | worst | 441; 379; 478 | 95; 100; 87 |
 | asked again, worst | 4 to 5 | 4 to 5 |
 
-In the last of those runs five questions passed 55 ms.
+In the last of those runs at least five questions took over 55 ms.
 
 Three real branches on another seed, with each read's time logged:
 
@@ -72,7 +72,7 @@ Those times include whatever else the process did meanwhile.
 
 ## Keys that it was not made for
 
-We loaded 2.4 million keys made of 244,000 real file paths. They are short, and have a large vocabulary. **The first version gained little there, and lost on six texts of twelve.**
+We loaded 2.4 million keys made of 244,000 real file paths. They are short, and have a large vocabulary. **The first version gained little there, and lost on five texts of twelve.**
 The wrong guess was that a run with a digit is a hash. Names such as `libgfortran5` got stand-ins, which left a few keys in doubt in most blocks. Now the first thousand such runs of each mix of kinds are words,
 and the search for a text that is in very many words gives up early.
 
