@@ -170,6 +170,7 @@ func (c *spanChanges) each(p *Snapshot, t *tally, do func(slot uint32, from, to 
 		if c.looked != nil {
 			looked = c.looked[n]
 		}
+		t.tree.prefetchKept(page, kept[n])
 		for word := kept[n]; word != 0; word &= word - 1 {
 			var fixed uint64
 			if bit := word & -word; looked&bit != 0 {

@@ -33,6 +33,19 @@ func (sums groupSums) of(group uint32) uint64 {
 	return sums[group-1]
 }
 
+// count adds the groups to a histogram. None may overflow.
+func (sums groupSums) count(levels *item.Histogram) {
+	if len(sums) == 0 {
+		return
+	}
+	sc := scan{summary: summary{levels: *levels}}
+	for i, sum := range sums {
+		sc.buckets[i&3][bucketOf(sum)]++
+	}
+	sc.count()
+	*levels = sc.summary.levels
+}
+
 func (sums groupSums) overflow() bool {
 	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
 }
@@ -58,13 +71,9 @@ func (t *Table) groupsAbove(threshold uint64) (groups []valued) {
 	if !t.ready() || t.tally.tree == nil {
 		return nil
 	}
-	count := 0
-	for _, sum := range t.summarize().groups {
-		if sum > threshold {
-			count++
-		}
-	}
-	groups = make([]valued, 0, count)
+	levels := t.hotHistogram()
+	level := max(item.LevelOf(min(threshold, item.MaxValue)), 1) - 1
+	groups = make([]valued, 0, levels.Above(level)-t.summarize().levels.Above(level))
 	first := 1
 	for sums := range slices.Chunk(t.summarize().groups, rows.ChunkSlots) {
 		t.Pace(len(sums) / sumsPerRow)

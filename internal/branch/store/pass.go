@@ -342,6 +342,8 @@ func (st *stepper) consult(rank, end int) (blocks uint64, err error) {
 		f, sifts := reader.(*sifting)
 		if sifts {
 			exceptions = f.consult(st.file, rank, &st.unread[n])
+		} else if d, deepens := reader.(*deepening); deepens {
+			d.consult(st.file, rank, &st.unread[n])
 		}
 		if len(st.slots) == 0 && (exceptions != keySet{} || st.unread[n] != keySet{}) {
 			st.slots, err = st.file.slotsAround(rank, st.slots, &st.buf)

@@ -248,8 +248,12 @@ func (t *Table) summarize() *summary {
 func (t *Table) hotTotal() float64 {
 	s := t.summarize()
 	all := summary{sumHi: s.sumHi, sumLo: s.sumLo}
-	for _, sum := range s.groups {
-		all.addToSum(sum)
+	for sums := range slices.Chunk(s.groups, rows.ChunkSlots) { // whose sum fits 64 bits
+		var part uint64
+		for _, sum := range sums {
+			part += sum
+		}
+		all.addToSum(part)
 	}
 	return float64(all.sumHi)*(1<<64) + float64(all.sumLo)
 }
@@ -257,9 +261,7 @@ func (t *Table) hotTotal() float64 {
 func (t *Table) hotHistogram() *item.Histogram {
 	t.hotLevelsOnce.Do(func() {
 		t.hotLevels = t.summarize().levels
-		for _, sum := range t.summarize().groups {
-			t.hotLevels[item.LevelOf(sum)]++
-		}
+		t.summarize().groups.count(&t.hotLevels)
 		t.hotLevels[0] = 0
 	})
 	levels := t.hotLevels
