@@ -79,6 +79,7 @@ func (st *storm) live(files image) image {
 	l.changes, l.undoEntries, l.knownSlots = pick(rng, pageChanges, 1<<10, 1<<14), pick(rng, 300, 1<<20), pick(rng, 5, 400)
 	l.headSlots, l.gatherSlots, l.groups = pick(rng, 20, 600, 5000), pick(rng, 7, 300), pick(rng, 150, 1<<20)
 	l.keptDirectories = pick(rng, 100, 200)
+	l.readyDirectories = 200 - l.keptDirectories // so that half of the lives have a ready tree
 	s := mustOpen(st, opts)
 	if got, want := s.NextBatch("p")-1, uint64(len(st.model.batches)); got != want {
 		st.Fatalf("it has %d of %d batches", got, want)
@@ -108,6 +109,9 @@ func (st *storm) live(files image) image {
 	}
 	repeat(func(rng *rand.Rand) {
 		s.catchUp()
+		if l.readyDirectories > 0 {
+			s.warmTree()
+		}
 		if rng.IntN(30) == 0 {
 			st.restore(rng, s)
 		}
