@@ -177,10 +177,10 @@ func (t *tally) lockCompanions(p *Snapshot) (companions []*tally) {
 // addGrouped adds the values of a chunk's slots that are in groups to those.
 func (sc *scan) addGrouped(r *chunkReader, c *spanColumn) {
 	if last := r.grouping.last; int(last) > len(sc.summary.groups) {
-		if r.tally.keys.prefix != "" && isLarge[uint64](int(last)) { // its groups may be few of those
-			last = slices.Max(r.groups)
+		if sc.summary.groups == nil && r.tally.keys.prefix == "" {
+			sc.summary.groups = make(groupSums, 0, last) // growing would leave copies
 		}
-		sc.summary.groups.cover(last)
+		sc.summary.groups.cover(slices.Max(r.groups))
 	}
 	sums, values := sc.summary.groups, c.values[:len(r.groups)]
 	for i, group := range r.groups {
