@@ -41,7 +41,7 @@ type movedInfo struct {
 	Number   uint64 `json:"number"`
 	Seq      uint64 `json:"seq"`
 	Slots    uint32 `json:"slots"`
-	Counters int    `json:"counters"`
+	Counters int32  `json:"counters"`
 	// Keys is how many have moved in all, counting each time.
 	Keys int64 `json:"keys"`
 }
@@ -226,7 +226,7 @@ func (s *Store) openMoved(m movedInfo) (*copyReader, error) {
 	if !kept {
 		return nil, ErrSnapshotLost
 	}
-	return openCopy(s.folder, disk.FileName(disk.MovedKind, m.Number), manifest.Baseline{Slots: m.Slots, Counters: m.Counters}, new(manifest.Manifest))
+	return openCopy(s.folder, disk.FileName(disk.MovedKind, m.Number), manifest.Baseline{Slots: m.Slots, Counters: int(m.Counters)}, new(manifest.Manifest))
 }
 
 // beginFiles returns the number for the files of a new edition. They are not tidied away until end is called.

@@ -287,7 +287,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 // A chosen slot may have been freed since, and even have another key. But one that has a value at an open snapshot
 // keeps its key, and the tail takes it only if that is the one that it was offered.
 func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
-	moved := movedInfo{number, p.Seq(), p.slots, len(m.opts.Counters), m.from.Moved.Keys}
+	moved := movedInfo{number, p.Seq(), p.slots, int32(len(m.opts.Counters)), m.from.Moved.Keys}
 	spent, err := p.openSpent(m.from)
 	if err != nil {
 		return moved, err
@@ -319,7 +319,7 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 				places, histories[i] = append(places, i), histories[i][:0]
 			}
 		}
-		for counter := 0; counter < moved.Counters && len(places) > 0; counter++ {
+		for counter := 0; counter < int(moved.Counters) && len(places) > 0; counter++ {
 			if p.lacks(chunk, counter) {
 				continue
 			}
@@ -358,7 +358,7 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 	return moved, m.folder.WriteBlocks(disk.FileName(disk.MovedKind, number), func(w *disk.BlockWriter) error {
 		var block []byte
 		spent.readAhead()
-		for counter := range moved.Counters {
+		for counter := range int(moved.Counters) {
 			for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.Err, m.editions.config.Moving()); err != nil {
 					return err
