@@ -232,19 +232,21 @@ func (d *wholeDeepening) look(slots []uint32, keys *item.Keys, which uint64) {
 }
 
 func (d *wholeDeepening) learn(r *rows.Rows, home uint8) error {
+	// An eighth is left for new keys, or the tree would soon be made again.
+	hasRoom := func() bool { return len(d.ids) <= d.limits.readyDirectories-d.limits.readyDirectories/8 && !d.full() }
 	d.eachGroup(r, func(group *foundGroup, slots []uint32) {
 		var number uint32
 		for _, slot := range slots {
-			if r.IsAt(slot, home) && !d.full() {
-				if number == 0 {
-					number = d.number(group.id, group.text, slot)
-				}
-				d.deepen(slot, number)
+			if !r.IsAt(slot, home) {
+				continue
 			}
+			if number == 0 && hasRoom() {
+				number = d.number(group.id, group.text, slot)
+			}
+			d.deepen(slot, number)
 		}
 	})
-	// An eighth is left for new keys, or the tree would soon be made again.
-	if most := d.limits.readyDirectories; len(d.ids) > most-most/8 || d.full() {
+	if !hasRoom() {
 		return errTooWide
 	}
 	return nil

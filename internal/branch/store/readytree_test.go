@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,4 +194,28 @@ func TestQueriesThatOnlyTheTailHasAreJoined(t *testing.T) {
 		t.Fatal("the keys with a query are still in memory")
 	}
 	s.readsKeys(item.Selection{Depth: item.ByPath})
+}
+
+// A cache's clients choose its URLs, and each of these brings 500 directories.
+func TestDeepKeysCannotSwellTheReadyTree(t *testing.T) {
+	t.Parallel()
+	s, _ := readyStore(t)
+	s.sendNumbered("/a/%d", 0, 100)
+	s.warmTree()
+	tr, old := s.tallies.ready.held, s.Pin()
+	table := must(old.Select(item.Selection{Depth: 2}))
+	s.sendNumbered("/b/%d"+strings.Repeat("/c", 500), 0, 100)
+	wantError(t, checkTable(rand.New(rand.NewPCG(1, 2)), table, s.sums(item.Selection{Depth: 2}, 0, 1)), nil)
+	if n := len(tr.ids); n > 2000 {
+		t.Errorf("new keys have given it %d directories", n)
+	}
+	s.readsKeys(item.Selection{Depth: 3})
+
+	settle(s.Store)
+	reader := &wholeDeepening{deepening: deepening{tree: newTree(&s.opts, treeKind{})}, wholeReach: &wholeReach{extent: fullExtent}}
+	defer reader.free()
+	wantError(t, s.Pin().readKeysOnce("", keyReaders{reader}, func() error { return nil }), errTooWide)
+	if n := len(reader.ids); n > 2000 {
+		t.Errorf("reading the keys has given it %d directories", n)
+	}
 }

@@ -57,6 +57,8 @@ type tree struct {
 	spoilt, hasPaths bool
 	// admitted counts the keys that have been bound since upkeep last found no load under way.
 	admitted int
+	// unasked counts the directories that new keys have brought for the whole reach. A key can bring a thousand.
+	unasked int
 	// keptUntil is when the tree is dropped if it is overgrown.
 	usedAt, keptUntil time.Duration
 
@@ -236,7 +238,9 @@ func (tr *tree) overgrown() bool {
 }
 
 // full reports whether the tree serves no new question.
-func (tr *tree) full() bool { return len(tr.ids) > tr.limits.groups }
+func (tr *tree) full() bool {
+	return len(tr.ids) > tr.limits.groups || tr.unasked > tr.limits.readyDirectories
+}
 
 // expired reports whether to drop the tree's tallies.
 func (tr *tree) expired(now time.Duration) bool {
@@ -395,8 +399,9 @@ func (tr *tree) admit(slot uint32, key []byte) {
 	tr.put(slot, 0)
 	tr.admitted++
 	if tr.whole != nil && !tr.full() {
-		text := tr.whole.cut(key)
+		text, had := tr.whole.cut(key), len(tr.ids)
 		tr.put(slot, tr.number(tr.idOf(text), text, slot))
+		tr.unasked += len(tr.ids) - had
 	}
 	for _, r := range tr.reaches {
 		if !hasPrefix(key, r.prefix) {
