@@ -39,6 +39,12 @@ func newSlowRead(t *testing.T, near ...func(*coordinator.Config)) *slowRead {
 	return s
 }
 
+// outlastHellos returns once far no longer holds rounds back for the branches that have connected so far.
+func (s *slowRead) outlastHellos() {
+	time.Sleep(5 * time.Second)
+	s.far.top("where=region=a")
+}
+
 // A gist is what two replies to one question have in common, if the branches have taken nothing in between.
 type gist struct {
 	Status        string
@@ -169,13 +175,18 @@ func TestRoundsGoAheadOfASlowReadAndStandOnlyIfItChangesNothing(t *testing.T) {
 		"a setting is changed": {func(s *slowRead) {
 			must(s.near.api.SetSettings(s.Context(), client.Settings{MinCoverage: "30%"}))(s)
 		}, "exact /b=10 /a=1", false},
-		"a counted batch is lost": {(*slowRead).loseCountedBatch, "incomplete a2:behind", false},
-		"a loss is accepted":      {(*slowRead).acceptLoss, "incomplete a2:unreachable", false},
+		"a counted batch is lost": {func(s *slowRead) {
+			s.a1.stop() // or the rounds would wait
+			s.loseCountedBatch()
+			s.far.await("a1", client.StateDown)
+		}, "incomplete a1:unreachable a2:behind", false},
+		"a loss is accepted": {(*slowRead).acceptLoss, "incomplete a2:unreachable", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, replies := untilInTime(t, func() (*slowRead, []slowReply) {
 				s := newSlowRead(t, unheard)
+				s.outlastHellos()
 				answered := s.rankings()
 				return s, s.askThrough(func() { c.change(s) }, func() { s.awaitRounds(answered) })
 			})
@@ -206,6 +217,7 @@ func TestRoundsStandThoughAnotherCoordinatorHasSeenLaterBatches(t *testing.T) {
 		for _, c := range []node{s.near, s.far, s.near, s.far, s.near, s.far} {
 			c.awaitTop("where=name=a2", "exact /b=10")
 		}
+		s.outlastHellos()
 		answered := s.rankings()
 		return s, s.askThrough(func() {}, func() {
 			s.awaitRounds(answered)
@@ -236,6 +248,18 @@ func TestRoundsWaitForAChangeThatAnotherCoordinatorTellsOf(t *testing.T) {
 		}, func() { time.Sleep(time.Second) })
 	})
 	if got := replies[0]; got.Status != "exact" || got.RosterVersion != 2 || got.earlierRounds > 0 {
+		t.Errorf("the answer is %+v", got)
+	}
+}
+
+func TestRoundsWaitIfABranchHasJustReturnedAndNoneIsAway(t *testing.T) {
+	t.Parallel()
+	_, replies := untilInTime(t, func() (*slowRead, []slowReply) {
+		s := newSlowRead(t, unheard)
+		s.outlastHellos()
+		return s, s.askThrough(s.loseCountedBatch, func() { time.Sleep(time.Second) })
+	})
+	if got := replies[0]; len(got.Missing) != 1 || got.Missing[0].Reason != string(client.Behind) || got.earlierRounds > 0 {
 		t.Errorf("the answer is %+v", got)
 	}
 }

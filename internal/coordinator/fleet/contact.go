@@ -21,3 +21,6 @@ func (f *Fleet) LastHello(name string) time.Time {
 	defer b.mu.Unlock()
 	return b.greeted
 }
+
+// IsUp reports whether a branch could be counted when it was last judged.
+func (f *Fleet) IsUp(name string) bool { return f.branch(name).up.Load() != nil }

@@ -79,9 +79,15 @@ func (svc *Service) Enforce() {
 }
 
 // goAhead returns what a question's rounds rest on if they begin now, or nil if they are to wait until its read has ended.
-func (svc *Service) goAhead(readEnded <-chan struct{}) *roster.Outset {
+func (svc *Service) goAhead(q *Request, readEnded <-chan struct{}) *roster.Outset {
 	outset := svc.Ledger.Outset()
 	if outset == nil || svc.Peers != nil && svc.Peers.MostChanges() > svc.Ledger.Changes() {
+		return nil
+	}
+	// The read may well break the mark of a branch that has just returned. If none is away, the question is promised three rounds.
+	hasReturned := func(name string) bool { return svc.Fleet.LastHello(name).After(outset.Known) }
+	isAway := func(name string) bool { return !svc.Fleet.IsUp(name) }
+	if names := svc.chosenOnRoster(q); slices.ContainsFunc(names, hasReturned) && !slices.ContainsFunc(names, isAway) {
 		return nil
 	}
 	svc.Enforce()
@@ -172,7 +178,7 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 	select {
 	case <-begun:
 	case <-time.After(holdAfter):
-		outset = svc.goAhead(readEnded)
+		outset = svc.goAhead(&q, readEnded)
 		if outset == nil {
 			q.Hold = begun
 		}

@@ -29,12 +29,12 @@ Two limits stay. One is known: two machines with one identity at different coord
 So the trace of a replay can be dropped if, all within one slow read, a branch that this coordinator wrongly counted has its replay without learning of its loss, is seen, says hello elsewhere, and is seen again.
 
 **P29.** Rounds are repeated only if the read brings a change or a break, and they do not go ahead if a change is known to be coming: a branch has shown a later stamp, or another coordinator's beat has a higher number.
-A beat leaves within 50 ms of a change, and the question has waited 100. So a question takes over three rounds only if the read is slow, and also one of these holds:
+A beat leaves within 50 ms of a change, and the question has waited 100.
 
-- The change is made during the question, or by a coordinator that this one does not hear.
-- Another coordinator was first to see one of its branches restart, lose a disk or connect anew.
+A break comes from a branch that has restarted or connected anew. If that was during the question, the branch was not reachable throughout. If it was shortly before, the branch has said hello here.
+So a question whose branches are all up does not go ahead if one of them has said hello since 5 s before the last read, which is twice the time in which the others store their marks. With a branch away, no number of rounds is promised, and it does go ahead: a large fleet nearly always has one that has just returned.
 
-Those questions were answered in three rounds before, after the read. They now have their answer as soon or one asking later, and the branches do the work twice.
+What is left needs a slow read, and an administrator's change that is made during the question, or by a coordinator that this one does not hear. A coordinator that stores its marks over 5 s late, or two that both connect anew within one read, can also cause a repeat.
 
 ## Options
 
@@ -55,10 +55,10 @@ Those questions were answered in three rounds before, after the read. They now h
 | --- | --- | --- | --- |
 | killed | a read | 23, 39 | unchanged |
 | paused | a read | 190, 392 | unchanged |
-| killed | a write | 387, 588 | 14, 42 |
-| paused | a write | 484, 951 | 171, 337 |
+| killed | a write | 387, 588 | 14, 56 |
+| paused | a write | 484, 951 | 116, 380 |
 
-A member passes a write to the dead leader and says nothing, so the write waited for the next repeat, every 600 ms. A read, though, ends as soon as there is a leader. A write is now repeated when a small read has come back.
+A member passes a write to the dead leader and says nothing, so the write waited for the next repeat, every 600 ms. A read, though, ends as soon as there is a leader. A write is now also repeated when a small read has come back. A first version made that read before *each* repeat: with two members, the read then always went to the sound one, and the write to the silent one.
 Under load it is nearly always a write that is held up. What is left with a paused leader is that a third of all calls go to it, and wait 100 ms, until gRPC drops it after 15 s.
 
 ## Tests
