@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // Each of these links is policed at 128 Kb/s upwards, with a large bucket. A test has just used up the branch's room.
@@ -38,5 +39,32 @@ func TestTheReportOfAnEarlierReleaseIsRead(t *testing.T) {
 	encoded := want.appendTo(nil)
 	if got, err := decode(encoded[:len(encoded)-1]); err != nil || got != frame(want) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// The branch has spent its room on replies for the other coordinator, of which the successor knows nothing.
+func TestAHealthyLinkDoesNotLagForASuccessor(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{128, 160, 200} {
+		for _, earlier := range []int{1500, 2500, 3500} {
+			r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 400 * time.Millisecond}, kbps, 2)
+			for r.run(time.Minute); r.now < 70*time.Second; r.run(250 * time.Millisecond) {
+				r.call(r.callers[1], Ordinary, 200, earlier)
+			}
+			r.ends = append(r.ends[:2:2], r.ends[3])
+			var open []*Call
+			var worst time.Duration
+			for ; r.now < 80*time.Second; r.run(50 * time.Millisecond) {
+				if r.now%(250*time.Millisecond) == 0 {
+					open = append(open, r.call(r.callers[0], Ordinary, 200, 3000))
+				}
+				for _, call := range open {
+					worst = max(worst, call.Progress(r.now).Lag)
+				}
+			}
+			if worst >= r.shape.RTT+250*time.Millisecond {
+				t.Errorf("at %d Kb/s, after replies of %d bytes, it lagged by %v", kbps, earlier, worst)
+			}
+		}
 	}
 }

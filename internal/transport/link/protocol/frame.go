@@ -110,7 +110,7 @@ type report struct {
 	down [slots]int
 	// detoured means that the branch has taken the connection's packets from an address that it did not dial.
 	detoured bool
-	// cramped means that replies may be waiting for the share because of bytes that the coordinator cannot count, such as a test's.
+	// cramped means that replies may be waiting for the share. The coordinator cannot count all that has used it, such as a test or its predecessor's replies.
 	cramped bool
 }
 

@@ -264,7 +264,7 @@ func (s *Server) report(now time.Duration) report {
 	return report{
 		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
 		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step, detoured: s.Detoured,
-		cramped: up.rate >= up.usual/2 && s.account.hasLost(now) && s.account.isLow(now),
+		cramped: up.rate >= up.usual/2 && s.account.isLow(now),
 	}
 }
 
