@@ -122,7 +122,7 @@ func (t *tally) groupOf(slot uint32) uint32 {
 	if t.tree == nil {
 		return 0
 	}
-	return t.tree.groupOf(slot, t.reach.level)
+	return t.tree.groupOf(slot, t.reach)
 }
 
 func (t *tally) scanned() bool { return len(t.heads) > 0 }
@@ -177,6 +177,9 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 // advance takes the tally to a snapshot's position, unless it is there or beyond. The caller holds t.mu.
 func (t *tally) advance(p *Snapshot) error {
 	err := t.catchUp(p)
+	if err == nil && !t.scanned() {
+		t.takeRemainder(p)
+	}
 	if err == nil && !t.scanned() {
 		err = cmp.Or(t.begin(p), t.catchUp(p))
 	}
@@ -270,6 +273,7 @@ type tallies struct {
 	spans    map[spanKey]*span
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
+	ready    readyTree
 	prefixes prefixes
 	expected int // the sum of the sieves'
 }
@@ -332,11 +336,7 @@ func (ts *tallies) drop(t *tally) {
 		ts.releaseSieve(t.sieve)
 	}
 	if t.tree != nil {
-		t.tree.users--
-		if t.tree.users == 0 {
-			ts.trees = without(ts.trees, t.tree)
-			t.tree.free()
-		}
+		ts.releaseTree(t.tree)
 	}
 	t.span.tallies = without(t.span.tallies, t)
 	if len(t.span.tallies) == 0 {
@@ -386,7 +386,7 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 	for _, t := range ts.all {
 		switch {
 		case t.holders > 0:
-		case now-t.usedAt > tallyIdle || t.tree != nil && t.tree.expired(now):
+		case now-t.usedAt > tallyIdle || ts.outlived(t, now):
 			ts.drop(t)
 		default:
 			unheld[t.passing()] = append(unheld[t.passing()], t)
