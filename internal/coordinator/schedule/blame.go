@@ -8,9 +8,14 @@ import (
 // When the coordinator's own host or line loses packets, some healthy links seem silent or slowed, and a few stay so for a while.
 // So evidence that arises while many links are in trouble is doubted. It does not make its branch suspect, and
 // a question gives that branch doubtedTime to answer, unless it is one of very few in an answer that is incomplete anyway.
+//
+// Doubt is dear, since it also covers the branches that really fail meanwhile. So it ends with the trouble if that was brief,
+// and it does not cover a branch that stays silent afterwards.
 const (
 	// Trouble is widespread if one link in widePart has it, and at least wideLinks do. What it has caused shows within aftermath.
 	widePart, wideLinks, aftermath = 10, 32, 6 * time.Second
+	// A link that has lost packets or rate counts as in trouble for seconds. So trouble that is over within briefTrouble was a mere stall.
+	briefTrouble = 1500 * time.Millisecond
 	// Evidence that lasts for longestDoubt is believed, since many links can really fail at once.
 	doubtedTime, longestDoubt = 10 * time.Second, 40 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
@@ -43,18 +48,38 @@ func (b *branch) keepsFailing(now time.Time) bool {
 }
 
 func (b *branch) isSuspect(now time.Time) bool { return now.Sub(b.blame.last).Abs() < suspectFor }
-func (b *branch) isDoubted(now time.Time) bool { return now.Sub(b.blame.doubted).Abs() < longestDoubt }
+
+func (f *fleet) isDoubted(now time.Time, b *branch) bool {
+	return now.Sub(b.blame.doubted).Abs() < longestDoubt || f.isInTrouble(now) && f.wasWellBeforeTrouble(now, b)
+}
+
+// wasWellBeforeTrouble allows for the first evidence to have come just before the present trouble showed.
+func (f *fleet) wasWellBeforeTrouble(now time.Time, b *branch) bool {
+	return !b.isSuspect(now) || f.troubledSince.Sub(b.blame.first) < aftermath
+}
+
+// isInTrouble holds until the farthest links have had time to answer again.
+func (f *fleet) isInTrouble(now time.Time) bool {
+	return now.Sub(f.troubledUntil).Abs() <= seconds(longestTrip)
+}
 
 func (f *fleet) isInAftermath(now time.Time) bool { return now.Sub(f.widespread).Abs() < aftermath }
 
-// noteTrouble notices widespread trouble. The first evidence may have come just before that showed, and is taken back.
+// noteTrouble notices widespread trouble. If that lasts, the evidence that it may have caused is taken back.
 func (s *Scheduler) noteTrouble(now time.Time) {
 	if s.Troubled < max(len(s.roster)/widePart, wideLinks) {
 		return
 	}
+	if !s.isInTrouble(now) {
+		s.troubledSince = now
+	}
+	s.troubledUntil = now
+	if now.Sub(s.troubledSince).Abs() < briefTrouble {
+		return
+	}
 	if !s.isInAftermath(now) {
 		for _, b := range s.roster {
-			if b.blame.doubted.IsZero() && (!b.isSuspect(now) || now.Sub(b.blame.first).Abs() < aftermath) {
+			if b.blame.doubted.IsZero() && s.wasWellBeforeTrouble(now, b) {
 				b.blame = blame{doubted: now}
 			}
 		}
@@ -70,7 +95,7 @@ func (s *Scheduler) noteSuspects(now time.Time) {
 			s.noteLag(now, b.lingering)
 		}
 		switch failing := b.Slowed || s.hasStalled(now, b); {
-		case failing && b.isDoubted(now):
+		case failing && s.isDoubted(now, b):
 		case failing:
 			b.blame.believe(now)
 		case widespread && !b.isSuspect(now):
@@ -94,7 +119,7 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 		return
 	}
 	// A silent branch is judged by that, and many can fall silent at once.
-	if lag < seconds(b.pace.usualTrip)+repairMargin || !b.pace.keptUp || b.isDoubted(now) || s.isPastRepair(now, c) {
+	if lag < seconds(b.pace.usualTrip)+repairMargin || !b.pace.keptUp || s.isDoubted(now, b) || s.isPastRepair(now, c) {
 		return
 	}
 	if s.laggards == nil {
@@ -114,13 +139,13 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 }
 
 // awaitsDoubted reports whether a question's round is to wait on, whatever the evidence against its open calls.
-func (r *round) awaitsDoubted(now time.Time) bool {
+func (s *Scheduler) awaitsDoubted(now time.Time, r *round) bool {
 	doubted, incomplete := 0, r.job.missing > 0
 	var last *branch
 	for _, c := range r.openCalls {
 		switch {
 		case c == nil || c.paused:
-		case c.branch.isDoubted(now) && now.Sub(c.sent) < doubtedTime:
+		case s.isDoubted(now, c.branch) && now.Sub(c.sent) < doubtedTime && !s.isSilentSinceTrouble(now, c):
 			doubted, last = doubted+1, c.branch
 		default:
 			incomplete = true
@@ -131,4 +156,9 @@ func (r *round) awaitsDoubted(now time.Time) bool {
 	}
 	r.waitedFor = last
 	return true
+}
+
+// isSilentSinceTrouble reports whether a call is silent, even if only the time since the last widespread trouble counts.
+func (s *Scheduler) isSilentSinceTrouble(now time.Time, c *Call) bool {
+	return now.Sub(s.troubledUntil).Abs() > s.silenceAllowed(c, silenceMargin) && s.isSilent(now, c)
 }

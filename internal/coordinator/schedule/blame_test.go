@@ -39,3 +39,54 @@ func TestEvidenceFromWidespreadTroubleIsDoubtedForAWhile(t *testing.T) {
 		}
 	}
 }
+
+// A host that stands still for half a second troubles all its links, and harms none.
+func TestAFailingBranchIsNotWaitedForOnceTheTroubleCannotExplainIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lasts  time.Duration
+		silent bool
+	}{
+		"it slows in brief trouble":          {time.Second, false},
+		"it falls silent in brief trouble":   {time.Second, true},
+		"it falls silent in lasting trouble": {5 * time.Second, true},
+	} {
+		w := newWorld(Config{NoUpkeep: true})
+		for range 2 * wideLinks {
+			w.add(200*time.Millisecond, 512, "west", 5)
+		}
+		w.await(t, &Question{K: 3})
+		w.troubled = wideLinks
+		w.observe()
+		w.run(test.lasts)
+		if s := w.sites[0]; test.silent {
+			s.silent = true
+		} else {
+			s.Slowed, s.lagging, s.delay = true, true, time.Hour
+		}
+		w.troubled = 0
+		w.observe()
+		w.run(time.Second)
+		if a, took := w.await(t, &Question{K: 3}); len(a.Missing) != 1 || took > 3*time.Second {
+			t.Errorf("%s: after %v, missing: %+v", name, took, a.Missing)
+		}
+	}
+}
+
+func TestBranchesThatAreSilentOnlyWhileTheTroubleLastsAreWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{time.Second, 5 * time.Second} {
+		w := worldWithOneDown(t, 3)
+		for _, s := range w.sites[2:12] {
+			s.queued, s.delay = true, lasts+300*time.Millisecond
+		}
+		began := w.now
+		w.config.Progress = func(c *Call) Progress { return Progress{Silence: w.now.Sub(began), Unanswered: 2} }
+		w.troubled = wideLinks
+		w.observe()
+		w.after(lasts+400*time.Millisecond, func() { w.troubled = 0; w.observe() })
+		if a, _ := w.await(t, &Question{K: 3}); len(a.Missing) != 1 {
+			t.Errorf("in trouble of %v, %d are missing", lasts, len(a.Missing))
+		}
+	}
+}

@@ -196,7 +196,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
 	worthWaiting, unproven := s.isWorthWaiting(now, r)
-	worthWaiting = worthWaiting || r.awaitsDoubted(now)
+	worthWaiting = worthWaiting || s.awaitsDoubted(now, r)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		j.noteUnproven(now, unproven)
@@ -267,8 +267,11 @@ func (s *Scheduler) isSilent(now time.Time, c *Call) bool {
 
 // isSilentFor is isSilent, for two round trips and some margin.
 func (s *Scheduler) isSilentFor(now time.Time, c *Call, margin time.Duration) bool {
-	silence := min(s.config.Progress(c).Silence, now.Sub(s.resumed))
-	return silence > seconds(2*s.usualLink(c.branch).RTT)+margin
+	return min(s.config.Progress(c).Silence, now.Sub(s.resumed)) > s.silenceAllowed(c, margin)
+}
+
+func (s *Scheduler) silenceAllowed(c *Call, margin time.Duration) time.Duration {
+	return seconds(2*s.usualLink(c.branch).RTT) + margin
 }
 
 // isPastRepair reports whether one lost packet no longer explains a call's silence.

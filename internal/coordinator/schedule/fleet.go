@@ -102,8 +102,9 @@ type fleet struct {
 	names []string
 	// era rises when the roster changes, a loss is found or accepted, or Outdate is called. No question is served by a job of an earlier one.
 	era int
-	// widespread is when so many links were last in trouble that the cause may be at the coordinator.
-	widespread time.Time
+	// From troubledSince to troubledUntil, so many links were last in trouble that the cause may be at the coordinator.
+	// widespread is when that had last gone on for over briefTrouble.
+	troubledSince, troubledUntil, widespread time.Time
 	// laggards has the branches that have lately begun to lag, each with when it last did while not suspect.
 	laggards map[*branch]time.Time
 	// The rest describes the links that are up and have not slowed. share is their mean share.

@@ -180,11 +180,15 @@ func (call *Call) lag(now time.Duration) time.Duration {
 	if rate < c.reported.usual/2 {
 		rate = c.reported.usual // so deep a fall is a fault, and explains nothing
 	} else if c.upAccount.isLow(now) || c.reported.cramped || !call.Sent() {
-		call.lagFrom, call.received = now, c.receivedBytes
+		call.restartLag(now)
 	}
 	trip := min(c.path.rtt(), c.path.usual.get())
 	carried := airtime(min(call.request.size, maxWire), c.way.rate) + airtime(int(c.receivedBytes-call.received), keptUp*rate)
 	return max(0, now-max(call.lagFrom, call.wantedAt, call.request.leftAt)-trip-call.worked-carried-2*c.backlog())
+}
+
+func (call *Call) restartLag(now time.Duration) {
+	call.lagFrom, call.received = now, call.caller.receivedBytes
 }
 
 func (call *Call) noteWork(now time.Duration, working bool) {

@@ -68,3 +68,20 @@ func TestAHealthyLinkDoesNotLagForASuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForTheShareIsNoLagOnceItIsOver(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 128, 1)
+	r.run(time.Minute)
+	c := r.callers[0]
+	cramped, roomy := c.reported, c.reported
+	cramped.cramped = true
+	call := r.call(c, Ordinary, 200, 1000)
+	c.Advance(r.now)
+	must(0, c.receive(r.now, cramped, smallWire))
+	r.now += 3 * time.Second
+	must(0, c.receive(r.now, roomy, smallWire))
+	if lag := call.Progress(r.now).Lag; lag > 0 || !call.Sent() {
+		t.Errorf("the call lags by %v", lag)
+	}
+}

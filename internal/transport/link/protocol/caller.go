@@ -252,6 +252,11 @@ func (c *Caller) receive(now time.Duration, f frame, _ int) error {
 		c.past.setUsual(f.usual*float64(bit(f.rate >= f.usual)), c.down.roster)
 		c.down.charge(now, int(c.part*float64(max(f.handshakes-c.reported.handshakes, 0))))
 		f.handshakes = max(f.handshakes, c.reported.handshakes)
+		if c.reported.cramped {
+			for _, call := range c.calls {
+				call.restartLag(now) // nobody may have asked for its lag meanwhile
+			}
+		}
 		c.reported = f
 	case knock:
 		c.Knocked = true
