@@ -110,7 +110,7 @@ func row(m *fleet.Member) schedule.Branch {
 	s := &status.Stats
 	return schedule.Branch{
 		Name: m.Name, Nominal: float64(m.Kbps) * 1000 / 8, Generation: status.Generation, Setbacks: status.Setbacks, Gaps: status.Gaps, LastGap: status.LastGap,
-		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed, Untested: s.Untested,
+		Absence: status.Absence, Epoch: status.Epoch, LastContact: status.LastContact, Slowed: s.Slowed, Harmed: s.Harmed, Untested: s.Untested,
 		Link: plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share},
 	}
 }

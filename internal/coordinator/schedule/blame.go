@@ -9,13 +9,13 @@ import (
 // So evidence that arises while many links are in trouble is doubted. It does not make its branch suspect, and
 // a question gives that branch doubtedTime to answer, unless it is one of very few in an answer that is incomplete anyway.
 //
-// Doubt is dear, since it also covers the branches that really fail meanwhile. So it ends with the trouble if that was brief,
+// Doubt is dear, since it also covers the branches that really fail meanwhile. So it ends with the trouble if that was a mere stall,
 // and it does not cover a branch that stays silent afterwards.
 const (
 	// Trouble is widespread if one link in widePart has it, and at least wideLinks do. What it has caused shows within aftermath.
 	widePart, wideLinks, aftermath = 10, 32, 6 * time.Second
-	// A link that has lost packets or rate counts as in trouble for seconds. So trouble that is over within briefTrouble was a mere stall.
-	briefTrouble = 1500 * time.Millisecond
+	// Unless it harms one link in harmedPart, and at least wideLinks, it was a mere stall, and leaves nothing behind.
+	harmedPart = 50
 	// Evidence that lasts for longestDoubt is believed, since many links can really fail at once.
 	doubtedTime, longestDoubt = 10 * time.Second, 40 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
@@ -65,16 +65,15 @@ func (f *fleet) isInTrouble(now time.Time) bool {
 
 func (f *fleet) isInAftermath(now time.Time) bool { return now.Sub(f.widespread).Abs() < aftermath }
 
-// noteTrouble notices widespread trouble. If that lasts, the evidence that it may have caused is taken back.
+// noteTrouble notices widespread trouble. If that harms many links, the evidence that it may have caused is taken back.
 func (s *Scheduler) noteTrouble(now time.Time) {
-	if s.Troubled < max(len(s.roster)/widePart, wideLinks) {
-		return
+	if s.Troubled >= max(len(s.roster)/widePart, wideLinks) {
+		if !s.isInTrouble(now) {
+			s.troubledSince = now
+		}
+		s.troubledUntil = now
 	}
-	if !s.isInTrouble(now) {
-		s.troubledSince = now
-	}
-	s.troubledUntil = now
-	if now.Sub(s.troubledSince).Abs() < briefTrouble {
+	if s.harmed < max(len(s.roster)/harmedPart, wideLinks) || now.Sub(s.troubledUntil).Abs() >= aftermath {
 		return
 	}
 	if !s.isInAftermath(now) {
@@ -84,7 +83,7 @@ func (s *Scheduler) noteTrouble(now time.Time) {
 			}
 		}
 	}
-	s.widespread = now
+	s.widespread = s.troubledUntil
 }
 
 // noteSuspects remembers the evidence that there is now.

@@ -40,25 +40,24 @@ func TestEvidenceFromWidespreadTroubleIsDoubtedForAWhile(t *testing.T) {
 	}
 }
 
-// A host that stands still for half a second troubles all its links, and harms none.
+// A host that stands still for a moment troubles all its links, and harms none.
 func TestAFailingBranchIsNotWaitedForOnceTheTroubleCannotExplainIt(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		lasts  time.Duration
-		silent bool
+		stalls, silent bool
 	}{
-		"it slows in brief trouble":          {time.Second, false},
-		"it falls silent in brief trouble":   {time.Second, true},
-		"it falls silent in lasting trouble": {5 * time.Second, true},
+		"it slows in a stall":                     {true, false},
+		"it falls silent in a stall":              {true, true},
+		"it falls silent while many lose packets": {false, true},
 	} {
 		w := newWorld(Config{NoUpkeep: true})
 		for range 2 * wideLinks {
 			w.add(200*time.Millisecond, 512, "west", 5)
 		}
 		w.await(t, &Question{K: 3})
-		w.troubled = wideLinks
+		w.troubled, w.stalls = wideLinks, test.stalls
 		w.observe()
-		w.run(test.lasts)
+		w.run(3 * time.Second)
 		if s := w.sites[0]; test.silent {
 			s.silent = true
 		} else {
@@ -82,7 +81,7 @@ func TestBranchesThatAreSilentOnlyWhileTheTroubleLastsAreWaitedFor(t *testing.T)
 		}
 		began := w.now
 		w.config.Progress = func(c *Call) Progress { return Progress{Silence: w.now.Sub(began), Unanswered: 2} }
-		w.troubled = wideLinks
+		w.troubled, w.stalls = wideLinks, true
 		w.observe()
 		w.after(lasts+400*time.Millisecond, func() { w.troubled = 0; w.observe() })
 		if a, _ := w.await(t, &Question{K: 3}); len(a.Missing) != 1 {

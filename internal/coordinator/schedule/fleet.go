@@ -42,6 +42,8 @@ type Branch struct {
 	Nominal float64
 	// Slowed means that the link has been seen to deliver far less than it used to.
 	Slowed bool
+	// Harmed means that it has lately lost several packets at once, or some of its rate.
+	Harmed bool
 	// Untested means that its rates are only the roster's, which may be many times too high.
 	Untested bool
 }
@@ -103,8 +105,10 @@ type fleet struct {
 	// era rises when the roster changes, a loss is found or accepted, or Outdate is called. No question is served by a job of an earlier one.
 	era int
 	// From troubledSince to troubledUntil, so many links were last in trouble that the cause may be at the coordinator.
-	// widespread is when that had last gone on for over briefTrouble.
+	// widespread is when such trouble was last seen to have harmed many.
 	troubledSince, troubledUntil, widespread time.Time
+	// harmed counts the links that are so.
+	harmed int
 	// laggards has the branches that have lately begun to lag, each with when it last did while not suspect.
 	laggards map[*branch]time.Time
 	// The rest describes the links that are up and have not slowed. share is their mean share.
@@ -144,8 +148,12 @@ func (s *Scheduler) Observe(f Fleet) {
 	var shares float64
 	var byteSeconds []float64
 	s.doubtSlowest(f.Branches)
+	s.harmed = 0
 	for place, b := range s.roster {
 		s.ObserveBranch(place, &f.Branches[place])
+		if b.Harmed && b.Absence == nil {
+			s.harmed++
+		}
 		if b.byteSeconds > 0 {
 			shares += b.Link.Share
 			byteSeconds = append(byteSeconds, b.byteSeconds)

@@ -27,9 +27,11 @@ type world struct {
 	published   *answer.Roster
 	port        Port
 	revoked     proof.Senders
-	troubled    int
-	planning    time.Duration
-	events      []event
+	// So many links are in trouble. They lose packets too, unless the coordinator only stalls.
+	troubled int
+	stalls   bool
+	planning time.Duration
+	events   []event
 	// open has the calls that have been sent and have not ended, each with when it or its last page was asked for.
 	open map[*Call]time.Time
 	// flowing has those whose reply is on its way in.
@@ -131,6 +133,9 @@ func (w *world) observe() {
 	f, entries := Fleet{Port: w.port, Revoked: w.revoked, Troubled: w.troubled}, []answer.Entry{}
 	for _, s := range w.sites {
 		f.Branches, entries = append(f.Branches, s.Branch), append(entries, answer.Entry{Name: s.Name, Labels: map[string]string{"region": s.region}})
+	}
+	for i := range min(w.troubled, len(f.Branches)) {
+		f.Branches[len(f.Branches)-1-i].Harmed = !w.stalls
 	}
 	// The number of branches stands for the roster's version.
 	if !slices.EqualFunc(entries, w.published.Entries, func(a, b answer.Entry) bool { return a.Name == b.Name }) {

@@ -339,7 +339,7 @@ func (p *peer) row() schedule.Branch {
 		return row
 	}
 	s := p.conn.caller.Stats(b.fleet.now)
-	row.Slowed, row.Untested = s.Slowed, s.Untested
+	row.Slowed, row.Harmed, row.Untested = s.Slowed, s.Harmed, s.Untested
 	row.Link = plan.Link{RTT: s.RTT.Seconds(), Up: s.Up, Down: s.Down, UpCredit: s.UpCredit, DownCredit: s.DownCredit, Share: s.Share}
 	if misjudge := b.fleet.config.Misjudge; misjudge != nil {
 		misjudge(b.Index, &row)

@@ -180,10 +180,12 @@ func (c *Caller) Stats(now time.Duration) Stats {
 	}
 	// With several coordinators, losses on the way down are no evidence: their packets may only have met at a policer.
 	slowed := c.part == 1 && c.slowed(now) || c.peerSlowed || c.path.delayed
+	fell := now-max(c.down.fellAt, c.upFellAt) < troubleLasts && (c.down.rate < c.down.usual || c.reported.rate < c.reported.usual)
 	return Stats{
 		RTT: c.path.rtt(), Up: paceGain * c.useful * up, Down: paceGain * c.useful * down,
 		UpCredit: burst * upRoom * c.allowance(c.peerRate), DownCredit: burst * c.credit(now, ordinaryQuota),
 		Share: usualPart * share, Silent: c.Silent(), Slowed: slowed && !c.fleet.congested(), Untested: !c.tested(),
+		Harmed: fell || now-c.manyLostAt < troubleLasts,
 	}
 }
 

@@ -95,6 +95,8 @@ type Stats struct {
 	Silent bool
 	// Slowed means that the link is seen to deliver far less than it used to.
 	Slowed bool
+	// Harmed means that it has lost several packets at once, or some of its rate, in the last few seconds.
+	Harmed bool
 	// Untested means that the link's first test has not ended, so Up and Down are only the roster's.
 	Untested bool
 }

@@ -76,3 +76,24 @@ func TestFullCoresDoNotHideAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsHarmedByLossesButNotByAStall(t *testing.T) {
+	t.Parallel()
+	for _, loses := range []bool{false, true} {
+		r := newRig(t, netmodel.Shape{Kbps: 512, RTT: 400 * time.Millisecond}, 512, 1)
+		r.run(time.Minute)
+		c, harmed := r.callers[0], false
+		r.call(c, Ordinary, 100, 30_000)
+		if loses {
+			r.shape.Loss = 0.3
+		} else {
+			r.stalled, r.wakesAt = r.ends[1], r.now+2*time.Second
+		}
+		for end := r.now + 5*time.Second; r.now < end; r.run(100 * time.Millisecond) {
+			harmed = harmed || c.Stats(r.now).Harmed
+		}
+		if harmed != loses {
+			t.Errorf("losses: %v, harmed: %v", loses, harmed)
+		}
+	}
+}
