@@ -240,7 +240,8 @@ func (w *wait) noteBehind(goroutine int, d time.Duration) {
 }
 
 func (w *wait) noteWaited(d time.Duration) {
-	if d = min(d, longestWait); d > 0 && d > w.left() {
+	d = min(d, longestWait)
+	if d > 0 && d > w.left() {
 		w.until.Store(int64(time.Since(waitsBegan) + d))
 	}
 }
