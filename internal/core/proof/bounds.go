@@ -158,6 +158,14 @@ func Before(ceilings []Ceiling, fp item.Fingerprint) int {
 	return low + 1
 }
 
+// from returns some rising ceilings without those that come before fp. It is for a loop that passes few at a step.
+func from(ceilings []Ceiling, fp item.Fingerprint) []Ceiling {
+	for len(ceilings) > 0 && ceilings[0].Fingerprint() < fp {
+		ceilings = ceilings[1:]
+	}
+	return ceilings
+}
+
 // isBefore returns 1 if c comes before fp, or else 0. A processor could not foresee which, so it takes no branch.
 func isBefore(c Ceiling, fp item.Fingerprint) int { return int(uint32(c.Fingerprint()-fp) >> 31) }
 
@@ -248,12 +256,14 @@ func (b *Bounds) AlsoOf(counter int) Values {
 
 // Beyond takes a match from b's names to some others, and returns a cover for every
 // item that is not among those: the values of the dropped names become ceilings.
-func (b *Bounds) Beyond(match *Match) Cover {
-	more := b.dropped(match)
-	if len(more) == 0 {
-		return b.Cover
+func (b *Bounds) Beyond(match *Match) Cover { return b.with(b.dropped(match)) }
+
+// with returns the cover with some more ceilings, which are in order of fingerprint.
+func (c Cover) with(more []Ceiling) Cover {
+	if len(more) > 0 {
+		c.Ceilings = ownCeilings(Merge(c.Ceilings.list(), more))
 	}
-	return Cover{b.Threshold, PackCeilings(Merge(b.Ceilings.Unpack(), more)), b.Cells}
+	return c
 }
 
 // dropped returns a ceiling for each of the dropped names that is above the threshold, in order of fingerprint.

@@ -46,6 +46,15 @@ func PackCeilings(ceilings []Ceiling) Ceilings {
 	return Ceilings{packed: packCeilings(ceilings)}
 }
 
+// ownCeilings is PackCeilings for a list that it may keep.
+func ownCeilings(ceilings []Ceiling) Ceilings {
+	// Bytes does not count the spare room.
+	if len(ceilings) == 0 || len(ceilings) > mostPlain || cap(ceilings) > len(ceilings)+len(ceilings)/8 {
+		return PackCeilings(ceilings)
+	}
+	return Ceilings{plain: ceilings}
+}
+
 func packCeilings(ceilings []Ceiling) *packedCeilings {
 	c, end := &packedCeilings{n: len(ceilings), blocks: make([]ceilingBlock, blocksFor(len(ceilings)))}, 0
 	for i := range c.blocks {
@@ -107,6 +116,14 @@ func (c Ceilings) Prefetch() { prefetch.Slice(c.plain) }
 
 // Unpack returns a copy of the ceilings.
 func (c Ceilings) Unpack() []Ceiling { return c.AppendTo(nil) }
+
+// list is Unpack for a caller that only reads them.
+func (c Ceilings) list() []Ceiling {
+	if c.packed == nil {
+		return c.plain
+	}
+	return c.Unpack()
+}
 
 // AppendTo appends the ceilings to a list.
 func (c Ceilings) AppendTo(list []Ceiling) []Ceiling {

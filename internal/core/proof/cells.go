@@ -41,6 +41,28 @@ func (w *Walk) spill(fp item.Fingerprint) uint64 {
 	return w.spilled
 }
 
+// A lastCell gives what a Walk's spill would, to a loop that passes each of the cover's ceilings in turn.
+type lastCell struct {
+	cover *Cover
+	// The last cell that had a ceiling starts at first, and has that excess.
+	first  item.Fingerprint
+	excess uint64
+}
+
+func (l *lastCell) pass(c Ceiling) {
+	if cells := l.cover.Cells; cells.Shift > 0 && cells.First(c.Fingerprint()) == c.Fingerprint() {
+		l.first, l.excess = c.Fingerprint(), l.cover.spillOf(c)
+	}
+}
+
+// spill returns the excess of fp's cell, once all the ceilings up to fp have been passed.
+func (l *lastCell) spill(fp item.Fingerprint) uint64 {
+	if l.cover.Cells.First(fp) != l.first {
+		return 0
+	}
+	return l.excess
+}
+
 // withoutCells returns looser bounds, whose threshold is as high as any cell's ceiling.
 func (b *Bounds) withoutCells() *Bounds {
 	plain, threshold := *b, max(b.Threshold, b.Cells.Cap.Ceiling())

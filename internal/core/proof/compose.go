@@ -2,7 +2,6 @@ package proof
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -206,92 +205,6 @@ func (b *Bounds) looseness(since, end uint64) uint64 {
 		}
 	}
 	return 1 + b.Threshold + uint64(min(item.MaxValue, large/100*float64(outside)/float64(1+s.Seq-s.SinceSeq)))
-}
-
-// addPieces returns bounds on the sum of some pieces' values, without a source but for what is unnamed. It returns nil if a group may be beyond the scale.
-func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
-	whole := &Bounds{Names: NoNames}
-	var parts []excessPart
-	// The whole has the cells of the first piece that has any. A later one's count as a threshold.
-	var celled Cover
-	for _, p := range pieces {
-		match := NewMatch(p.Names, NoNames)
-		if p.Cells.Shift > 0 && celled.Cells.Shift > 0 {
-			p = p.withoutCells()
-		}
-		cover, singles := p.Beyond(match), Cover{Threshold: p.Threshold, Ceilings: p.singlesBeyond(match)}
-		if cover.Cells.Shift > 0 {
-			celled = cover
-		}
-		walk, cells := singles.Walk(), cover.Walk()
-		for _, c := range cover.Ceilings.Unpack() {
-			fp := c.Fingerprint()
-			parts = append(parts, excessPart{fp, walk.Excess(c.Fingerprint()) > 0, cells.Excess(fp) - cells.spill(fp)})
-		}
-		whole.Threshold, whole.Sharers = saturate(whole.Threshold, p.Threshold), whole.Sharers+max(p.Sharers, min(singles.Ceilings.Len(), 1))
-		// A piece that has no residual keeps its threshold when the others' are weighed.
-		if p.Residual > 0 {
-			whole.Residual, whole.Unweighed = saturate(whole.Residual, saturate(p.Residual, p.smallNames())), saturate(whole.Unweighed, p.Unweighed)
-		} else {
-			whole.Unweighed = saturate(whole.Unweighed, p.Threshold)
-		}
-		whole.Unnamed.Set(s.Counter, whole.Unnamed.Amount(s.Counter).Plus(p.Unnamed.Amount(s.Counter)), 0)
-	}
-	if whole.Residual == math.MaxUint64 {
-		whole.Residual = 0
-	}
-	if !whole.setCeilings(parts, celled) {
-		if s.Depth != 0 {
-			return nil
-		}
-		// No key has more at one branch.
-		*whole = Bounds{Source: whole.Source, Names: NoNames, Cover: Cover{Threshold: item.MaxValue}}
-	}
-	return whole
-}
-
-// smallNames returns the sum of the named values that are not above the threshold.
-func (b *Bounds) smallNames() (sum uint64) {
-	for i := range b.Values.Len() {
-		if least, most := b.Range(b.Values, i); least <= b.Threshold {
-			sum = saturate(sum, most)
-		}
-	}
-	return sum
-}
-
-// An excessPart is by how much one ceiling of one piece is above its threshold.
-type excessPart struct {
-	fingerprint item.Fingerprint
-	single      bool
-	excess      uint64
-}
-
-// setCeilings gives each fingerprint the sum of its parts above the threshold, and of what one piece's cells spill onto it. It reports whether all are on the scale.
-func (b *Bounds) setCeilings(parts []excessPart, celled Cover) bool {
-	cells := celled.Walk()
-	if celled.Cells.Shift > 0 {
-		most := saturate(b.Threshold, celled.spillOf(NewCeiling(0, celled.Cells.Cap)))
-		b.Cells = Cells{celled.Cells.Shift, item.LevelOf(min(most, item.MaxValue))}
-	}
-	slices.SortFunc(parts, func(a, b excessPart) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
-	var all, singles []Ceiling
-	for i := 0; i < len(parts); {
-		spill := cells.spill(parts[i].fingerprint)
-		fp, most, single := parts[i].fingerprint, saturate(b.Threshold, spill), spill == 0
-		for ; i < len(parts) && parts[i].fingerprint == fp; i++ {
-			most, single = saturate(most, parts[i].excess), single && parts[i].single
-		}
-		if most > item.MaxValue {
-			return false
-		}
-		all = append(all, NewCeiling(fp, item.LevelOf(most)))
-		if single {
-			singles = append(singles, all[len(all)-1])
-		}
-	}
-	b.Ceilings, b.Singles = PackCeilings(all), PackCeilings(singles)
-	return b.Threshold <= item.MaxValue
 }
 
 // Naming returns composed bounds with the values of a report on the same batches, or b if the report is on others.

@@ -13,33 +13,33 @@ import (
 // each could stand for any number of items, it would leave no smaller row certain.
 // But a single ceiling stands for one item, which can push only one row out of the top k.
 
-// singlesBeyond returns those of the ceilings of Beyond that stand for only one item.
-func (b *Bounds) singlesBeyond(match *Match) Ceilings {
-	all := b.dropped(match)
-	if len(all) == 0 && b.Singles.Len() == b.Ceilings.Len() {
+// singlesWith takes the ceilings of some dropped names, and returns those of the cover with them that stand for only one item.
+func (b *Bounds) singlesWith(named []Ceiling) Ceilings {
+	if len(named) == 0 && b.Singles.Len() == b.Ceilings.Len() {
 		return b.Ceilings
 	}
-	// A cell's ceiling may be for another item under the same fingerprint.
-	walk := b.Walk()
-	for _, c := range all {
-		if walk.spill(c.Fingerprint()) > 0 {
-			all = append(all, c)
-		}
-	}
-	slices.Sort(all)
-	singles, named := b.Singles.Unpack(), all
-	all = make([]Ceiling, 0, len(named)+2*b.Ceilings.Len()-len(singles))
-	for _, c := range b.Ceilings.Unpack() {
-		n := Before(named, c.Fingerprint())
-		all, named = append(append(all, named[:n]...), c), named[n:]
-		singles = singles[Before(singles, c.Fingerprint()):]
-		if len(singles) > 0 && singles[0] == c {
-			singles = singles[1:]
+	own, singles, cell := b.Ceilings.list(), b.Singles.list(), lastCell{cover: &b.Cover}
+	found := make([]Ceiling, 0, len(singles)+len(named))
+	for len(own)+len(named) > 0 {
+		var c Ceiling
+		var single bool
+		if len(named) == 0 || len(own) > 0 && own[0].Fingerprint() <= named[0].Fingerprint() {
+			c, own = own[0], own[1:]
+			cell.pass(c)
+			singles = from(singles, c.Fingerprint())
+			single = len(singles) > 0 && singles[0] == c
 		} else {
-			all = append(all, c) // a second time, so that it is not alone
+			// A cell's ceiling may be for another item under the same fingerprint.
+			c, named, single = named[0], named[1:], cell.spill(named[0].Fingerprint()) == 0
+		}
+		for len(named) > 0 && named[0].Fingerprint() == c.Fingerprint() {
+			named, single = named[1:], false
+		}
+		if single {
+			found = append(found, c)
 		}
 	}
-	return alone(append(all, named...))
+	return ownCeilings(found)
 }
 
 // A singleSum is the part of a fingerprint's excess that comes from so many single ceilings.
@@ -59,7 +59,7 @@ type singleCover struct {
 func (s *Sum) singles(list *List, parts []Part) (singles []singleCover) {
 	for b, bounds := range s.branches {
 		if bounds != nil && list.readers[b].finished < max(1, list.passes) && (parts[b].Missing || bounds.Names != s.names) {
-			singles = append(singles, singleCover{Cover{Threshold: bounds.Threshold, Ceilings: bounds.singlesBeyond(s.match(bounds.Names))}, max(1, bounds.Sharers)})
+			singles = append(singles, singleCover{Cover{Threshold: bounds.Threshold, Ceilings: bounds.singlesWith(bounds.dropped(s.match(bounds.Names)))}, max(1, bounds.Sharers)})
 		}
 	}
 	return singles
