@@ -200,12 +200,13 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 		Unverified: cmp.Or(traffic.Unverified, svc.Ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: svc.Ledger.Settings().MinCoverage,
 		Closed: scope.closed, Removed: scope.removed,
 	}
-	branches = svc.fillIn(q.calendar, p, branches, fresh)
+	hindsight := svc.hindsight(q.calendar, fresh, errors.Is(refusal, schedule.ErrWindow))
+	branches = svc.fillIn(hindsight, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
 		svc.KeepTotals(fresh)
 	}
 
-	byValue, reasons := map[string][]*monthsBranch{}, map[string]client.Missing{}
+	reasons := map[string]client.Missing{}
 	for _, m := range traffic.Missing {
 		reasons[m.Branch] = m
 	}
@@ -225,12 +226,10 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 				report.WrittenOff = append(report.WrittenOff, *w)
 			}
 		}
-		report.Branches, byValue[b.Labels[q.Label]] = append(report.Branches, row), append(byValue[b.Labels[q.Label]], b)
+		report.Branches = append(report.Branches, row)
 	}
-	for value, members := range byValue {
-		if q.Label != "" && q.Label != NameLabel {
-			report.Groups = append(report.Groups, svc.reportRow(value, p, members...))
-		}
+	if q.Label != "" && q.Label != NameLabel {
+		report.Groups = svc.groupRows(q.Label, p, branches)
 	}
 	for _, rows := range [][]client.ReportRow{report.Groups, report.Branches} {
 		slices.SortFunc(rows, func(a, b client.ReportRow) int {
@@ -239,6 +238,8 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 	}
 	for _, day := range days {
 		if day.Until <= q.Read.Unix() {
+			day = &totals.Record{Period: day.Period, Entries: slices.Clone(day.Entries)} // the report's objects read the original meanwhile
+			svc.NoteTotals(hindsight.Confirm(day))
 			report.Days = append(report.Days, svc.dayRow(q.calendar, day, branches))
 		}
 	}
@@ -277,6 +278,8 @@ func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Peri
 	}
 	if e := b.Sum.Entry; b.stored && e != nil && e.Flaws&(totals.Revised|totals.Refilled) != 0 {
 		m.Detail += "; its month has changed since headquarters read it"
+	} else if b.stored && e != nil && e.Flaws&totals.Unconfirmed != 0 {
+		m.Detail += "; its month may have changed since an earlier release read it"
 	}
 	if b.stored {
 		m.Detail = strings.TrimPrefix(fmt.Sprintf("%s; headquarters has %d%% of its month in full", m.Detail, 100*b.Whole/(p.Until-p.Since)), "; ")
@@ -314,6 +317,27 @@ func (svc *Service) reportRow(name string, p totals.Period, members ...*monthsBr
 	}
 	row.HitRatio, row.ByteHitRatio = item.HitRatio.Of(whole), item.ByteHitRatio.Of(whole)
 	return row
+}
+
+// groupRows adds up the branches by a label. A removed one whose label was not stored counts in the
+// row with no name. It may belong in any other, so each of those has it as missing.
+func (svc *Service) groupRows(label string, p totals.Period, branches []*monthsBranch) []client.ReportRow {
+	byValue, rows := map[string][]*monthsBranch{}, []client.ReportRow{}
+	var unplaced []*monthsBranch
+	for _, b := range branches {
+		value, has := b.Labels[label]
+		byValue[value] = append(byValue[value], b)
+		if b.removed && !has {
+			unplaced = append(unplaced, &monthsBranch{removed: true})
+		}
+	}
+	for value, members := range byValue {
+		if value != "" {
+			members = append(members, unplaced...)
+		}
+		rows = append(rows, svc.reportRow(value, p, members...))
+	}
+	return rows
 }
 
 // dayRow adds up what a day's record has of some branches.
