@@ -40,7 +40,7 @@ Waiting for prefetches is the largest single function, with 6 to 9%. On this hos
 - **The slab gains less in a run than in its benchmark.** In a burst most live objects belong to the jobs: each read is two, and has a call and a reply. The whole fleet's successor held 2.8 GB of bases ([3910](../proof/3910-peaks-beside-missing-branches.md)), and these runs about 1.
 - **It also has a cost.** A view that is halved now copies the bases that it keeps, under the scheduler's lock. That was 1% of one burst.
 - **Pieces were 4.7% of one burst and 13% of its garbage, but next to nothing in four others.** We did not find why those differed. Pieces are added up for each missing branch, in each question that its last report does not serve. So with 24 away, such a question's plan should be up to 40 ms shorter. That is reckoned, and no whole run has this step.
-  The bounds are the same: 100,000 random sums equalled the old code's, and `pieces_test.go` compares them with a plain search.
+  The bounds are the same: 100,000 random sums equalled the old code's, and `pieces_test.go` compares them with a plain search. A simulation of 24 branches with a quarter failing gave the same report with both.
 
 These are whole runs of a takeover in a rush, with 1,200 stand-ins, one core and 3.2 GB. The pair ran side by side and lost time. The others ran alone, and kept it. No answer was wrong.
 
