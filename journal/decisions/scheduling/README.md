@@ -46,3 +46,4 @@
 | [3500](3500-batches-and-the-flat-profile.md) | Batches, less garbage, and why an answer still takes twice its target | |
 | [3460](3460-overlapping-rounds.md) | A second round starts before the first has ended | |
 | [3750](3750-memory-is-touched-ahead.md) | Where an answer's time goes, by cause, and why memory is touched ahead | |
+| [4900](4900-what-a-successor-pays-for.md) | What a successor pays for, and why an answer still takes over 100 ms |  |
