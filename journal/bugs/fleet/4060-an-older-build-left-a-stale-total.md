@@ -24,6 +24,6 @@ On the real programs, seven shops were upgraded while off. The plain, the idle, 
 
 **Test.** `TestAnEntryOfTheFirstFormatIsWholeOnlyOnProof`.
 
-**Cost.** A report with such entries reads up to 100 more records. A shop that had a gap since the month, or whose record is older than its mark, is missing until it connects. A disk that died with no later traffic stored leaves its last month incomplete for good: an import followed by that death leaves the same bytes.
+**Cost.** A report with such entries reads up to 100 more records. A shop that had a gap since the month, or whose record is older than its mark, is missing until it connects. A disk that died with no later traffic stored leaves its last month incomplete for good: an import followed by that death leaves the same bytes. A tester's script that kills a disk two seconds after its import, and then upgrades, meets just that.
 
 **What is left.** Late lines in the last, unfetched hour of a disk that died under b2086de3 are lost with that hour. As for a revision that nobody heard, no earlier month shows it.

@@ -8,4 +8,6 @@
 
 **Options, neither built.** Ending the doubt because the new disk has less would give a wrong `stored` when its lines are other ones, as from another log. Hours could be compared instead of days, but a branch keeps none that old, and the first hour is a part too. Nothing that headquarters stores shows that some lines are among those of a total.
 
+The same log's name would be no proof either. A shipper with `--from-end` leaves lines out, and a shop may have two logs. So a run whose 50 lines are among the stored 100, and one whose 50 are others, leave the same entries, mark and new disk.
+
 **Test.** `TestAMonthStaysWholeIfANewDiskIsGivenSomeOfItsLinesAgain`, which is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** None, and no code was tried. The way of [bug 1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) would give true bounds, but only a wrong clock could name the batches. A fix needs a snapshot that gives a range for its start, which changes the answer's format.
 
+Further edges ([4506](4506-no-bounds-outside-utc.md)) do not help, since each must be a true `since_seq`. Two runs in which a batch came just before and just after the edge leave the same disk, so no snapshot can name it. The same holds for [2060](2060-a-fast-coordinators-only-branch-open.md).
+
 **Test.** `e2e.TestABranchThatBootedWithAWrongClockIsBoundedInAWindow`, which is marked.

@@ -12,4 +12,4 @@ In any zone, a month that began over 35 days ago had none either.
 
 **Test.** `TestABranchIsBoundedInAWindowOfDaysOrMonthsInAnyZone`, and `outline.TestRecordsAgreeWithBruteForce`.
 
-**Cost.** Outside UTC, a full recap has about 300 bytes more, and is sent once more each day. In UTC it has about 90 more.
+**Cost.** Outside UTC, a full recap has about 300 bytes more, and is sent once more each day. In UTC it has about 90 more. These sizes are estimates. A recap of a 40-day store took 74 to 87 µs to make, against 66 to 74 before (`BenchmarkRecap`, three runs each, on a busy machine).
