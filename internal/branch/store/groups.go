@@ -37,6 +37,22 @@ func (sums groupSums) overflow() bool {
 	return slices.ContainsFunc(sums, func(sum uint64) bool { return sum > item.MaxValue })
 }
 
+// groupSums is for the reads that name their items. Those of a question's other counters are spared a scan, if the ready sums serve them.
+// The table is ready.
+func (t *Table) groupSums() groupSums {
+	t.knownOnce.Do(func() {
+		if !t.tally.wasScanned.Load() {
+			if known := t.tally.readyGroups(t.snapshot); known != nil && !known.sums.overflow() {
+				t.known = known
+			}
+		}
+	})
+	if t.known != nil {
+		return t.known.sums
+	}
+	return t.summarize().groups
+}
+
 // groupsAbove returns the groups whose values are above a threshold, in no order.
 func (t *Table) groupsAbove(threshold uint64) (groups []valued) {
 	if !t.ready() || t.tally.tree == nil {
@@ -72,7 +88,7 @@ func (t *Table) groupsUnder(fps []item.Fingerprint, bits int) (groups []valued) 
 	if !t.ready() || t.tally.tree == nil {
 		return nil
 	}
-	sums, tr := t.summarize().groups, t.tally.tree
+	sums, tr := t.groupSums(), t.tally.tree
 	for _, fp := range fps {
 		t.Pace(1 + len(sums)>>bits)
 		t.ok(t.snapshot.read(func() {
@@ -127,7 +143,7 @@ func (t *Table) group(id item.ID) (number uint32) {
 
 // groupKey returns the text of a group, unless its value is 0.
 func (t *Table) groupKey(number uint32) (string, bool) {
-	if t.summarize().groups.of(number) == 0 {
+	if t.groupSums().of(number) == 0 {
 		return "", false
 	}
 	key, err := t.snapshot.key(func(r *rows.Rows) (uint32, bool) { return t.tally.tree.memberOf(r, number) })

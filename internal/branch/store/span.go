@@ -7,7 +7,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,13 +35,10 @@ type span struct {
 	// Guarded by Store.mu.
 	tallies []*tally
 	usedAt  time.Duration
-	// shared may be nil. Until shareUntil, the first scan of a wide directory makes it (wide.go).
-	shared     *sharedScan
-	shareUntil time.Duration
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.
-	known map[uint32]uint64
+	known knownAmounts
 }
 
 // value returns the value of a slot that has a counter and a fixed amount.
@@ -53,11 +49,10 @@ func (k spanKey) value(counter, fixed uint64) uint64 {
 	return counter - fixed
 }
 
-// bytes allows for the map's spare room.
 func (sp *span) bytes() int {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return 32 * len(sp.known)
+	return sp.known.bytes()
 }
 
 // inWindow turns the counters of some slots into their values in the window. The slots of a short read are remembered.
@@ -84,26 +79,60 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	var places []int
 	sp.mu.Lock()
 	for i, slot := range slots {
-		amount, found := sp.known[slot]
+		amount, found := sp.known.get(slot)
 		if !found {
 			unknown, places = append(unknown, slot), append(places, i)
 		}
 		fixed[i] = amount
 	}
 	sp.mu.Unlock()
-	fetched, err := sp.fetch(p, unknown, p.paceShort)
+	fetched, err := sp.fetchFew(p, unknown)
 	if err != nil {
 		return nil, err
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	if sp.known == nil || len(sp.known)+len(unknown) > p.store.opts.limits.knownSlots {
-		sp.known = map[uint32]uint64{}
+	if sp.known.count+len(unknown) > p.store.opts.limits.knownSlots {
+		sp.known = knownAmounts{}
 	}
+	sp.known.makeRoom(len(unknown))
 	for i, place := range places {
-		fixed[place], sp.known[unknown[i]] = fetched[i], fetched[i]
+		fixed[place] = fetched[i]
+		sp.known.put(unknown[i], fetched[i])
 	}
 	return fixed, nil
+}
+
+// fetchFew is fetch for the slots that a question names. It reads no baseline for those that have had nothing here in
+// the window, or never anything in a rare counter, since the rows give their amounts. Nor for those that a shared scan lists.
+func (k spanKey) fetchFew(p *Snapshot, slots []uint32) ([]uint64, error) {
+	fixed, done := make([]uint64, len(slots)), 0
+	left, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
+	err := p.inChunks(slots, func(chunk []uint32) {
+		r, ts := p.store.rows, &p.store.tallies
+		r.Load(chunk, k.counter, rows.ValueMask, fixed[done:])
+		shared := ts.sharing.scans[k]
+		for _, slot := range chunk {
+			if fixed[done] > 0 && r.Touched.Has(k.sinceSeq, slot) {
+				var found bool
+				fixed[done], found = shared.fixedOf(slot, ts.prefixes.codeAt(slot))
+				if !found {
+					left, places = append(left, slot), append(places, int32(done))
+				}
+			} else if k.ended() {
+				fixed[done] = 0
+			}
+			done++
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	fetched, err := k.fetch(p, left, p.paceShort)
+	for i, amount := range fetched {
+		fixed[places[i]] = amount
+	}
+	return fixed, err
 }
 
 // isWorthRemembering reports whether a head is short enough that its span may remember all its slots.
@@ -115,27 +144,25 @@ func (p *Snapshot) isWorthRemembering(slots int) bool {
 func (sp *span) remember(met []slotValue, room int) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	if len(sp.known)+len(met) > room/2 {
+	if sp.known.count+len(met) > room/2 {
 		return
 	}
-	if sp.known == nil {
-		sp.known = map[uint32]uint64{}
-	}
+	sp.known.makeRoom(len(met))
 	for _, it := range met {
-		sp.known[it.slot] = it.fixed
+		sp.known.put(it.slot, it.fixed())
 	}
 }
 
 func (sp *span) knownSlots() []uint32 {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return slices.AppendSeq(make([]uint32, 0, len(sp.known)), maps.Keys(sp.known))
+	return sp.known.slots()
 }
 
 func (sp *span) forgetKnown() {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	sp.known = nil
+	sp.known = knownAmounts{}
 }
 
 // fetch returns the fixed amounts of some slots, which may repeat. It reads each of their chunks once.
@@ -148,50 +175,49 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32, pace func()) ([]uint64, erro
 		return nil, err
 	}
 	defer r.close()
-	fixed, groups := make([]uint64, len(slots)), byChunk(slots)
-	if 3*len(groups) > max(r.later.chunks, r.moved.chunks) {
+	places, chunks := byChunk(slots)
+	if 3*chunks > max(r.later.chunks, r.moved.chunks) {
 		r.readAhead()
 	}
+	fixed := make([]uint64, len(slots))
 	var some []uint32
 	var amounts []uint64
-	for _, places := range groups {
+	for len(places) > 0 {
 		pace()
 		some, amounts = some[:0], amounts[:0]
 		for _, place := range places {
+			if slots[place]/rows.ChunkSlots != slots[places[0]]/rows.ChunkSlots {
+				break
+			}
 			some, amounts = append(some, slots[place]), append(amounts, 0)
 		}
 		if err := r.read(some, amounts); err != nil {
 			return nil, err
 		}
-		for i, place := range places {
-			fixed[place] = amounts[i]
+		for i, amount := range amounts {
+			fixed[places[i]] = amount
 		}
+		places = places[len(some):]
 	}
 	return fixed, nil
 }
 
-// byChunk returns the places of some slots in their list, grouped by the slots' chunks.
-func byChunk(slots []uint32) (groups [][]int32) {
-	var counts []int
+// byChunk returns the places of some slots in their list, in the order of the slots' chunks, and how many chunks those are.
+func byChunk(slots []uint32) (places []int32, chunks int) {
+	next := make([]int32, slices.Max(slots)/rows.ChunkSlots+1)
 	for _, slot := range slots {
-		chunk := int(slot / rows.ChunkSlots)
-		if chunk >= len(counts) {
-			counts = append(counts, make([]int, chunk+1-len(counts))...)
-		}
-		counts[chunk]++
+		next[slot/rows.ChunkSlots]++
 	}
-	places := make([]int32, len(slots))
-	for chunk, n := range counts {
-		if n > 0 {
-			counts[chunk] = len(groups) // from here on, the chunk's group
-			groups, places = append(groups, places[:0:n]), places[n:]
-		}
+	var before int32
+	for chunk, n := range next {
+		next[chunk], before, chunks = before, before+n, chunks+int(min(n, 1))
 	}
+	places = make([]int32, len(slots))
 	for place, slot := range slots {
-		group := &groups[counts[slot/rows.ChunkSlots]]
-		*group = append(*group, int32(place))
+		places[next[slot/rows.ChunkSlots]] = int32(place)
+		next[slot/rows.ChunkSlots]++
 	}
-	return groups
+	return places, chunks
 }
 
 // A spanReader reads fixed amounts, as one baseline less an earlier one. For an open window those are its start and seq 0.
