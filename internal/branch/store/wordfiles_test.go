@@ -21,6 +21,7 @@ type wordy struct {
 	*scanned
 	keyReads   *atomic.Int64
 	refuseTemp *atomic.Bool
+	disk       *roomFS
 	rng        *rand.Rand
 }
 
@@ -32,7 +33,9 @@ func newWordy(t *testing.T) wordy {
 		}
 		return nil
 	}))
-	opts := testOptions(readsFS{fs, disk.KeysKind, w.keyReads}, newClock())
+	w.disk = &roomFS{FS: fs}
+	w.disk.room.Store(10 * roomForWords)
+	opts := testOptions(readsFS{w.disk, disk.KeysKind, w.keyReads}, newClock())
 	opts.limits = defaultLimits
 	opts.limits.freshBytes = 1
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}
@@ -115,5 +118,19 @@ func TestAnIndexThatCannotBeWrittenOrReadCostsOnlyTime(t *testing.T) {
 	wantError(t, w.Health().Damage, nil)
 	if names := must(w.folder.FS.List(w.folder.Dir)); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) }) {
 		t.Errorf("the folder has %q", names)
+	}
+}
+
+func TestIndexesGiveTheirRoomToUpdates(t *testing.T) {
+	t.Parallel()
+	w := newWordy(t)
+	for _, step := range []struct{ quarters, indexed int }{{3, 0}, {4, 1}, {3, 1}, {2, 0}} {
+		w.disk.room.Store(uint64(step.quarters) * roomForWords / 4)
+		w.yieldRoom()
+		w.indexWords()
+		w.ask(item.Selection{Filter: item.Filter{Contains: "sale"}})
+		if n := w.indexedFiles(); n != step.indexed {
+			t.Errorf("with %d quarters of the room, %d files have indexes", step.quarters, n)
+		}
 	}
 }
