@@ -41,3 +41,4 @@
 | [3813](3813-the-cost-of-the-spaces-and-a-ninth-counter.md) | The cost of the spaces, and a ninth counter | |
 | [3900](3900-a-first-filter.md) | A first filter: rare bytes, and blocks and steps that need no search. | |
 | [4107](4107-reads-wait-for-memory.md) | Reads wait for memory |  |
+| [4950](4950-an-index-of-words.md) | An index of words for first filters |  |
