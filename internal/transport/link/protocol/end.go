@@ -127,6 +127,7 @@ type End struct {
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
 	lastBulk      time.Duration // part of a long message or of a test came
 	behindAt      time.Duration // an acknowledgement showed the link behind its pace
+	misledAt      time.Duration // a packet that was presumed lost proved to have arrived
 	manyLostAt    time.Duration // several packets were missed at once, either way
 
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
@@ -145,6 +146,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		arrivedAt: now, receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
 		askedAt: longAgo, displacedAt: longAgo, lastQueued: longAgo, lastBrief: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		misledAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 	e.weighLosses()

@@ -44,6 +44,8 @@ type sentPacket struct {
 	at      time.Duration
 	awaited bool
 	halved  bool
+	// presumedLost means that it was repaired before any acknowledgement showed it missing.
+	presumedLost bool
 	// held is how long it may have waited in this end's own host.
 	held time.Duration
 

@@ -169,11 +169,13 @@ func (e *End) acknowledged(now, arrived time.Duration, a ack, wire int) {
 	}
 	p.closeFates(now, a)
 	// A long delay means that nothing new has reached the other end. The packets that should have by now are lost.
-	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() {
+	// If such packets have lately come after all, a host or the network is stalling, and their repairs would only use up the share.
+	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() || now-e.misledAt < ShareWindow {
 		return
 	}
 	for i := 0; i < len(p.flight) && arrived-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
 		e.lose(&p.flight[i])
+		p.flight[i].presumedLost = true
 	}
 }
 
@@ -201,6 +203,9 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 		if s.tested {
 			e.test.settle(s, a)
+		}
+		if arrived && s.presumedLost {
+			e.misledAt = now
 		}
 		e.noteLosses(now, a, !arrived)
 		if !arrived {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -204,11 +203,9 @@ func TestNoLinkHoldsARushUp(t *testing.T) {
 	}
 }
 
-// These are some of the links on which that test fails with a whole fleet.
+// On these links of a whole fleet, packets that a stall has only held up are often presumed lost.
 func TestStallsDoNotMakeASlowLinkHoldARushUp(t *testing.T) {
-	if knownbug.Open(t, 4459, "a call was .* late") {
-		return
-	}
+	t.Parallel()
 	spec := launch.Spec{Branches: 2400, Coordinators: 1, Seed: 7, Loss: launch.ReferenceLoss}
 	sites := must(spec.Sites())
 	for _, i := range []int{3, 359, 769} {
