@@ -68,6 +68,6 @@
 | [4456](4456-tcp-loss-drops-healthy-shops.md) | Losses on TCP dropped healthy shops |
 | [4457](4457-a-proxys-repeats-pass-the-share.md) | A proxy's repeats passed the share |
 | [4458](4458-a-bucket-hides-a-low-rate-open.md) | A bucket hides a fall below 128 Kb/s, or of the way down (open) |
-| [4459](4459-stalls-hold-a-rush-up-open.md) | Stalls make a slow link hold a rush up (open) |
 | [4460](4460-a-slowed-link-is-filled.md) | A link that slowed behind a bucket was filled |
 | [4461](4461-a-renewal-delays-a-long-proof-open.md) | A renewal delays a long proof (open) |
+| [4459](4459-stalls-hold-a-rush-up.md) | Stalls made a slow link hold a rush up |
