@@ -3,6 +3,7 @@ package report
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -61,6 +62,38 @@ func TestEveryReportServesAsABaseOnceItIsMirrored(t *testing.T) {
 	}
 	if strays < 100 {
 		t.Errorf("there were only %d strays", strays)
+	}
+}
+
+// Reports of many sizes lie side by side in the slab, and some are then moved to another.
+func TestBasesInASlabServeAsTheirReportsWould(t *testing.T) {
+	t.Parallel()
+	worlds, bases := make([]*strangeWorld, 3*leastSlab), make([]*Report, 3*leastSlab)
+	for step := range 4 {
+		for i, base := range bases {
+			if step == 0 {
+				worlds[i] = newStrangeWorld(uint64(i))
+			}
+			w := worlds[i]
+			w.grow(pick(w.Rand, 0, 0, 30, 200))
+			renaming := NewRenamer(w.names()).Whole(Form{pick(w.Rand, 7, 9), 5, uint32(i)})
+			if base != nil {
+				renaming = NewRenamer(pick(w.Rand, base.Names, w.names())).From(base)
+			}
+			reply, told := w.report(t, base, renaming, pick[item.CounterSet](w.Rand, 0, 0b110))
+			if base != nil && told.FromNothing {
+				t.Fatal("the branch did not find the base")
+			}
+			bases[i] = reply.Report
+		}
+		var err error
+		bases, err = readBack(written(t, bases...), len(bases))
+		if err != nil || slices.ContainsFunc(bases, func(r *Report) bool { return r == nil || r.Slab() == nil }) {
+			t.Fatalf("some base is lost, or in no slab: %v", err)
+		}
+		for i, next := 0, NewSlab(len(bases)/2); i < len(bases); i += 2 {
+			bases[i] = bases[i].MovedTo(next)
+		}
 	}
 }
 
@@ -156,7 +189,7 @@ func TestNeitherTheNextReportNorAMovedBaseKeepsTheSlab(t *testing.T) {
 	}
 }
 
-// BenchmarkMirroredViews times a standby's reading of one view, and one collection beside 100 of them.
+// BenchmarkMirroredViews times the reading and the writing of one view, and one collection beside 100 of them.
 func BenchmarkMirroredViews(b *testing.B) {
 	const branches, views = 2400, 100
 	reports, _ := usualReports(b, branches)
@@ -168,6 +201,11 @@ func BenchmarkMirroredViews(b *testing.B) {
 	b.Run("read", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			all[i%views], _ = readBack(sent, branches)
+		}
+	})
+	b.Run("write", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			_ = WriteBases(io.Discard, all[i%views])
 		}
 	})
 	b.Run("collect", func(b *testing.B) {
