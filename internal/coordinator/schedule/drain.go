@@ -36,7 +36,7 @@ type service struct {
 	seconds float64
 }
 
-// noteService notes that a member's part in a round is over. Time for which the coordinator stood still is not the branch's.
+// noteService notes that a member's part in a round is over. Time for which the coordinator stood still, or had no core, is not the branch's.
 func (s *Scheduler) noteService(now time.Time, r *round, member int, answered bool) {
 	b := r.job.members[member]
 	d := &b.drain
@@ -44,12 +44,13 @@ func (s *Scheduler) noteService(now time.Time, r *round, member int, answered bo
 	if !answered {
 		return
 	}
+	now = now.Add(-s.coreWait)
 	from := later(later(d.answered, s.resumed), r.calls[member].sent.Add(seconds(b.Link.RTT)))
 	if d.open+1 >= queuedReads {
 		// Only a wait allows longer than a budget, and then the branch has been away.
 		r.services = append(r.services, service{b, min(max(0, now.Sub(from)), defaultBudget).Seconds()})
 	}
-	d.answered = now
+	d.answered = later(d.answered, now)
 }
 
 // learnDrains holds the services of a round that has ended against its cost.

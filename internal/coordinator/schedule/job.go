@@ -73,6 +73,8 @@ type job struct {
 	plannedLinks float64
 	// onApproval means that it did not fit its budget, and is in the queue only because it had already waited.
 	onApproval bool
+	// awaitsLinks and awaitsCores say what kept it from starting when the queue was last put in order.
+	awaitsLinks, awaitsCores bool
 	// hasWaited means that it has been refused for longer than any other.
 	hasWaited bool
 	// slowest is the member with the slowest link, of whose share one byte takes byteSeconds.

@@ -355,12 +355,17 @@ func (s *Scheduler) startJobs(now time.Time) {
 func (s *Scheduler) reorder(now time.Time) {
 	s.reordered, s.nextStart = false, time.Time{}
 	slices.SortStableFunc(s.jobs, (*job).compare)
+	s.shareOutCores(now)
 	var ahead backlog
 	for _, j := range slices.Clone(s.jobs) {
 		near := (ahead.of(j) < j.backlogToStart() || s.maySlipIn(j, &ahead)) && !j.follows()
 		at := j.notBefore
+		j.awaitsLinks = !near
 		if !near {
 			at = j.lastStart()
+		} else if j.awaitsCores {
+			// No event tells that enough replies have come.
+			at = earlier(j.lastStart(), now.Add(reviewEvery))
 		} else if !j.started && s.isViewBehind(now, j) {
 			// No event tells that the other job's calls have left.
 			at = later(at, earlier(j.arrived.Add(mostGathering), now.Add(reviewEvery)))
@@ -375,8 +380,8 @@ func (s *Scheduler) reorder(now time.Time) {
 		default:
 			s.startQuestions(now, j)
 		}
-		// One that is waiting for memory keeps no link busy.
-		if j.planned == nil {
+		// One that is waiting for memory or for the cores keeps no link busy.
+		if j.planned == nil && (j.started || !j.awaitsCores) {
 			ahead.add(j)
 		}
 	}

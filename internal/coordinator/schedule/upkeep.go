@@ -93,6 +93,9 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.chooseCounters(now)
 	s.expire(now)
 	s.expirePersonal(now)
+	if s.lacksCores(now) {
+		return
+	}
 	s.watch(now)
 	awaits := s.awaitsLinkTests(now)
 	for i := range s.counters {

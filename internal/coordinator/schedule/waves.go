@@ -48,6 +48,8 @@ type waves struct {
 	// stretch is the factor on the pauses between calls, as of stretched. usualStretch is its mean over about a second.
 	stretch, usualStretch float64
 	stretched             time.Time
+	// coreWait is how long a call and its reply then waited for a core.
+	coreWait time.Duration
 	// gathered is when the latest group of light jobs starts.
 	gathered time.Time
 	// calm is when the cores were last seen not to be pressed by questions.
@@ -57,10 +59,10 @@ type waves struct {
 // measureStretch is called before each burst of calls. Calls that wait for a core can no longer share, so a burst is followed by
 // a pause as long as that wait, and the reads wait here instead. The limit keeps a flood at the port from stopping them.
 func (s *Scheduler) measureStretch(now time.Time) {
-	s.stretch = 1
 	if s.config.Backlog != nil {
-		s.stretch += float64(min(s.config.Backlog(), mostBacklog)) / float64(portBurst)
+		s.coreWait = s.config.Backlog()
 	}
+	s.stretch = 1 + float64(min(s.coreWait, mostBacklog))/float64(portBurst)
 	passed := min(now.Sub(s.stretched).Abs().Seconds(), 1)
 	s.usualStretch += (s.stretch - s.usualStretch) * passed
 	s.stretched = now

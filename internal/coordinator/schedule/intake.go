@@ -1,0 +1,69 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+// Nearly all of a question's processor time goes on its replies, which are read in the order in which they come. If more
+// are on their way than the cores can read in a round trip, they only queue. Every round then takes as long as
+// that queue, and a question with two rounds and their plans pays for it four times.
+//
+// So jobs wait here, once, while too many reads are open. They go on in order of arrival, since all cost the cores about
+// alike, and any other order would put the whole delay on a few. The port's rate follows the cores, and so measures both.
+const (
+	// The open reads may take mostOpen seconds of the port, if each had a call of its own.
+	// That halves once replies wait halvingWait for a core, and falls to a third at most.
+	mostOpen, halvingWait = 0.6, 500 * time.Millisecond
+	// A first-time or large question goes headStart earlier, which its second round or its length takes.
+	headStart = 2 * time.Second
+)
+
+// openReads returns how many replies a job that has started is about to bring. Those of a long transfer come too slowly to count.
+func (j *job) openReads() int {
+	switch {
+	case j.priority > Ordinary || j.isUpkeep() || j.planned != nil:
+		return 0
+	case j.round == nil:
+		return len(j.members)
+	case j.round.paged || j.isLong():
+		return 0
+	}
+	return j.round.open
+}
+
+// coresTurn gives the order in which jobs get the cores: that in which their questions came to any coordinator. A request of many parts lets smaller ones pass.
+func (s *Scheduler) coresTurn(j *job) time.Time {
+	turn := j.arrived.Add(seconds(costWeight*s.wave((j.pins()-1)*len(j.members))) - j.questions[0].Waited)
+	if !j.familiar || j.k > tiers[0] {
+		turn = turn.Add(-headStart)
+	}
+	return turn
+}
+
+// shareOutCores decides which of the jobs that have not started must wait for the cores.
+func (s *Scheduler) shareOutCores(now time.Time) {
+	open := 0
+	var waiting []*job
+	for _, j := range s.jobs {
+		j.awaitsCores = false
+		if j.started {
+			open += j.openReads()
+		} else if !j.isHeld() && !j.follows() {
+			waiting = append(waiting, j)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *job) int { return s.coresTurn(a).Compare(s.coresTurn(b)) })
+	room := mostOpen / (1 + min(float64(s.coreWait)/float64(halvingWait), 2))
+	for _, j := range waiting {
+		j.awaitsCores = s.wave(open) >= room && j.cost.breadth > narrow
+		if !j.awaitsLinks && !now.Before(j.notBefore) {
+			open += len(j.members)
+		}
+	}
+}
+
+// lacksCores reports whether a question waits to start because the cores are full. All upkeep then waits too.
+func (s *Scheduler) lacksCores(now time.Time) bool {
+	return s.isPressed(now) && slices.ContainsFunc(s.jobs, func(j *job) bool { return j.awaitsCores })
+}
