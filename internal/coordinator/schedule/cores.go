@@ -41,6 +41,17 @@ func (s *Scheduler) coresTurn(j *job) time.Time {
 	return turn
 }
 
+// sortForCores puts jobs in that order, but an asker with many waits mostly for its own.
+func (s *Scheduler) sortForCores(jobs []*job) {
+	slices.SortStableFunc(jobs, func(a, b *job) int { return s.coresTurn(a).Compare(s.coresTurn(b)) })
+	turns, reads := map[*job]time.Time{}, map[*asker]int{}
+	for _, j := range jobs {
+		turns[j] = s.coresTurn(j).Add(seconds(costWeight * s.wave(reads[j.asker])))
+		reads[j.asker] += len(j.members)
+	}
+	slices.SortStableFunc(jobs, func(a, b *job) int { return turns[a].Compare(turns[b]) })
+}
+
 // shareOutCores decides which of the jobs that have not started must wait for the cores.
 func (s *Scheduler) shareOutCores(now time.Time) {
 	open := 0
@@ -53,7 +64,7 @@ func (s *Scheduler) shareOutCores(now time.Time) {
 			waiting = append(waiting, j)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *job) int { return s.coresTurn(a).Compare(s.coresTurn(b)) })
+	s.sortForCores(waiting)
 	room := mostOpen / (1 + min(float64(s.coreWait)/float64(halvingWait), 2))
 	for _, j := range waiting {
 		j.awaitsCores = s.wave(open) >= room && j.cost.breadth > narrow
