@@ -47,3 +47,4 @@
 | [3460](3460-overlapping-rounds.md) | A second round starts before the first has ended | |
 | [3750](3750-memory-is-touched-ahead.md) | Where an answer's time goes, by cause, and why memory is touched ahead | |
 | [4900](4900-what-a-successor-pays-for.md) | What a successor pays for, and why an answer still takes over 100 ms |  |
+| [4801](4801-jobs-wait-for-the-cores-once.md) | Jobs wait for the cores once |  |
