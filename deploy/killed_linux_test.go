@@ -42,6 +42,32 @@ func TestAKillDuringADownloadLeavesTheCountersPartlyCounted(t *testing.T) {
 	}
 }
 
+// Nothing has had time to list the download.
+func TestAKillJustAfterADownloadBeganLeavesTheCountersPartlyCounted(t *testing.T) {
+	t.Parallel()
+	for _, cache := range []string{"nginx", "squid"} {
+		t.Run(cache, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, cache)
+			s.open()
+			s.expectCounted(s.serve("before", 10))
+			if cache == "squid" {
+				s.awaitVouching()
+				s.awaitVouching()
+			}
+			conn, err := net.Dial("tcp", s.address())
+			s.must(err)
+			defer conn.Close()
+			fmt.Fprint(conn, "GET http://shop.example/film HTTP/1.0\r\n\r\n")
+			_, err = io.CopyN(io.Discard, conn, 1)
+			s.must(err)
+			s.kill(cache)
+			s.start(cache)
+			s.expectMarked(true)
+		})
+	}
+}
+
 func TestAKillOfSquidWithSeveralWorkersLeavesTheCountersPartlyCounted(t *testing.T) {
 	t.Parallel()
 	if withOwnMounts(t) {

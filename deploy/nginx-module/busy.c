@@ -6,8 +6,8 @@
 
 #include "treetop.h"
 
-/* Most requests end sooner than this, and so cost no write. */
-#define PATIENCE_MSEC 100
+/* A slot is cleared at most once in this time, so that most requests of a busy worker cost no write. */
+#define CLEAR_MSEC 100
 
 #define RENEW_MSEC 1000
 
@@ -15,7 +15,8 @@
 
 static ngx_fd_t fd = NGX_INVALID_FILE;
 static ngx_int_t own_slot;
-static ngx_flag_t is_noted;
+static ngx_flag_t is_busy, is_noted;
+static ngx_msec_t cleared_at;
 static ngx_event_t noting;
 
 static ngx_flag_t
@@ -59,25 +60,45 @@ treetop_busy_report_killed(void)
     }
 }
 
+/* Brings the slot up to date. */
 static void
 note(ngx_event_t *ev)
 {
-    is_noted = write_slot(own_slot, ngx_time()) || is_noted;
-    ngx_add_timer(ev, RENEW_MSEC);
+    if (is_busy) {
+        is_noted = write_slot(own_slot, ngx_time()) || is_noted;
+    } else if (is_noted) {
+        is_noted = !write_slot(own_slot, 0);
+        cleared_at = ngx_current_msec;
+    }
+    if (is_busy) {
+        ngx_add_timer(ev, RENEW_MSEC);
+    } else if (ev->timer_set) {
+        ngx_del_timer(ev);
+    }
 }
 
 /* Takes whether the worker has any request under way, whenever that may have changed. */
 void
-treetop_busy_set(ngx_flag_t is_busy)
+treetop_busy_set(ngx_flag_t has_requests)
 {
-    if (is_busy && !noting.timer_set && fd != NGX_INVALID_FILE) {
-        ngx_add_timer(&noting, PATIENCE_MSEC);
-    } else if (!is_busy && noting.timer_set) {
-        ngx_del_timer(&noting);
+    is_busy = has_requests;
+    if (fd == NGX_INVALID_FILE) {
+        return;
     }
-    if (!is_busy && is_noted) {
-        is_noted = !write_slot(own_slot, 0);
+    if (is_busy ? !noting.timer_set : ngx_current_msec - cleared_at >= CLEAR_MSEC) {
+        note(&noting);
+    } else if (!is_busy) {
+        ngx_add_timer(&noting, CLEAR_MSEC); /* this brings forward any later timer */
     }
+}
+
+/* Clears the slot at once, for a worker that has written the lines of all its requests. */
+void
+treetop_busy_stop(void)
+{
+    is_busy = 0;
+    note(&noting);
+    fd = NGX_INVALID_FILE;
 }
 
 /* It does nothing if the master could not open the file. */

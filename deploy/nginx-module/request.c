@@ -491,7 +491,7 @@ treetop_requests_stop(void)
     if (progress.timer_set) {
         ngx_del_timer(&progress);
     }
-    treetop_busy_set(0);
+    treetop_busy_stop();
 }
 
 /* A worker that is told to stop runs no log phase for the requests that are under way. */
@@ -505,5 +505,5 @@ treetop_requests_cut_off(void)
             end_request(t, t->r->connection->sent ? last_status(t) : 0);
         }
     }
-    treetop_busy_set(0);
+    treetop_busy_stop();
 }

@@ -67,7 +67,8 @@ treetop_try_t *treetop_try_latest(treetop_try_t *list, const ngx_http_request_t 
 
 ngx_fd_t treetop_busy_open(ngx_conf_t *cf, const ngx_str_t *spool);
 void treetop_busy_start(ngx_fd_t file, ngx_log_t *log);
-void treetop_busy_set(ngx_flag_t is_busy);
+void treetop_busy_set(ngx_flag_t has_requests);
+void treetop_busy_stop(void);
 void treetop_busy_report_killed(void);
 
 /* spool.c: appends lines, reports those that are lost, and holds the worker's lock. */

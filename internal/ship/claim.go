@@ -47,6 +47,9 @@ func isClaimed(log string) bool {
 	return isHeld(folder, claimedByte(log))
 }
 
+// isShipped is isClaimed for a log that may be a link to the claimed one.
+func isShipped(log string) bool { return slices.ContainsFunc(livePaths(log), isClaimed) }
+
 // release unlocks first, since a child process that is being started shares the folder for a moment.
 func (c *logClaim) release() {
 	if c != nil {

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // A feed is what the shipper will next tell its branch of itself, so that headquarters can tell a
@@ -161,6 +164,9 @@ func reportRefusal(ctx context.Context, config Config, sender string, err error)
 		config.Name = known.name
 	}
 	config.Inbox.Close()
+	if errors.Is(err, errInUse) && !awaitLog(ctx, config, err) {
+		return err
+	}
 	for isFirst := true; ; isFirst = false {
 		attempt, cancel := context.WithTimeout(ctx, client.FeedEvery)
 		failure := config.Client.ReportWaitingFeed(attempt, config.Name, sender, firstLine(err))
@@ -181,6 +187,26 @@ func reportRefusal(ctx context.Context, config Config, sender string, err error)
 		}
 	}
 	return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, config.Name)
+}
+
+// awaitLog reports whether a refused shipper's log has a file, and waits for one unless the run is with Once.
+// With none it has no lines to miss, and may be a misspelling of the log that is being shipped.
+func awaitLog(ctx context.Context, config Config, why error) bool {
+	for isFirst := true; ; isFirst = false {
+		_, err := os.Stat(spool.Locate(config.Log))
+		rotated, unlistable := names{config.Log, config.Rotated}.rotated()
+		if config.Inbox != nil || !errors.Is(err, fs.ErrNotExist) || len(rotated) > 0 || unlistable != nil {
+			return true
+		} else if config.Once || ctx.Err() != nil {
+			return false
+		} else if isFirst {
+			config.Logger.Error("cannot ship the log, which does not exist; if it comes, will tell the branch and stop", "log", config.Log, "why", why)
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // dropFormerNames ends the waits that refusals have left under them. Call it when the shipper has caught up.

@@ -2,12 +2,33 @@ package ship
 
 import (
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 )
+
+func TestALogThatIsGivenARunningShippersOutboxIsAwaitedOnceItExists(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w := newWorld(t)
+		w.expectExact()
+		w.reports = nil
+		second := w.config
+		second.Log, second.Name, second.Registerer = filepath.Join(t.TempDir(), "later.log"), "later", nil
+		ended := make(chan error)
+		go func() { ended <- Run(t.Context(), second) }()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if len(w.reports) > 0 {
+			t.Errorf("with no log, the branch was told %v", w.reports)
+		}
+		w.must(os.WriteFile(second.Log+".1", nil, 0o600))
+		w.expectError(<-ended, "Answers list the branch")
+	})(t)
+}
 
 func TestARefusedShipperTellsABranchThatWasDown(t *testing.T) {
 	for name, c := range map[string]struct{ suffix, awaited string }{

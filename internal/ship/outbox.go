@@ -68,7 +68,7 @@ func openOutbox(config Config) (*outbox, error) {
 	err = o.lock()
 	if err == nil {
 		err = o.load(config)
-	} else if !isClaimed(config.Log) { // or else this is a second start, and the first has the lines
+	} else if !isShipped(config.Log) { // or else this is a second start, and the first has the lines
 		err = refusal{err}
 	}
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -85,13 +84,12 @@ func TestASecondStartOfOneLogLeavesNoFeed(t *testing.T) {
 }
 
 func TestASecondStartUnderAnotherPathLeavesNoWait(t *testing.T) {
-	if knownbug.Open(t, 2971, "the branch expects the second start") {
-		return
-	}
 	s, _ := newTwoFollowedShop(t)
 	again := s.spool
 	again.Log = s.path("link.log")
 	s.check(os.Symlink(s.spool.Log, again.Log))
+	s.wantFailure(again, "in use by another shipper")
+	again.Log, again.Once = s.path("nowhere/misspelt.log"), true
 	s.wantFailure(again, "in use by another shipper")
 	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "in use by another shipper") {
 		t.Errorf("the branch expects the second start: %s", ready)

@@ -118,7 +118,7 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 
 func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
 	t.Parallel()
-	cache := varnishHolding(t, "/download")
+	cache := varnishAsked(t, "/download", "ping_interval=3600") // so the request has only just begun
 	master := masterOf(t, cache)
 	doomed := []int{master}
 	statuses, _ := filepath.Glob("/proc/[0-9]*/status")

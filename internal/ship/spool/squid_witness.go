@@ -105,13 +105,14 @@ func (w *SquidWitness) Compare(ask func() SquidAnswer) (c Comparison, _ error) {
 }
 
 // NoteDeath leaves the counters of a time partly counted, since one of Squid's processes has died with any requests that it had open.
+// A run that was asked just before its stop is judged by that answer.
 func (w *SquidWitness) NoteDeath(at time.Time) error {
 	f := w.file
 	if f == nil {
 		return fs.ErrClosed
 	}
 	return f.locked(func() error {
-		if f.header.Checks.Off || f.appendCutOff(at) == nil {
+		if f.header.Checks.Off || f.header.Checks.Squid.Stopped || f.appendCutOff(at) == nil {
 			return nil
 		}
 		return f.recordLoss(Unlogged)

@@ -16,4 +16,4 @@
 
 **Test.** `deploy.TestAKillOfSquidWithSeveralWorkersLeavesTheCountersPartlyCounted`, on the real Squid, with a plain stop as its control. It replaces a test whose mock of the manager had no processes.
 
-**Cost.** The keeper reads one small file of `/proc` for each worker, each second. The kill of an idle Squid of this kind is marked too.
+**Cost.** The keeper reads one small file of `/proc` for each worker, each second. The kill of an idle Squid is marked too.

@@ -8,6 +8,6 @@
 
 **Why the example stays.** Without the rotated file, each rotation could lose lines with no mark. The example says to compress an imported file first. Every line then counts, and only the seconds between the two files are a gap, as in earlier releases.
 
-**Left to try.** Know an imported file by the record at offset 0, and pass over its run up to the imported offset.
+**Left to try.** Know an imported file by the record at offset 0, and pass over its run up to the imported offset, as `receive/reread.go` does for a file that was sent before. Two caches' logs can begin with the same line, so the import's sum of the file's last bytes must be checked too, and that text may span requests.
 
 **Test.** `TestASenderMayRepeatAnImportedFile`, which is expected to fail.

@@ -1,6 +1,6 @@
 package squid
 
-// A Squid that leaks at each question is never asked for its open requests, so any death may have cut some off.
+// Squid lists its open requests only now and then, and never if that leaks. So any death may have cut some off.
 // A worker has died if its master has started another. The master has died if it has left its shared memory behind.
 
 import (
@@ -17,10 +17,12 @@ import (
 
 var (
 	workersCommand = regexp.MustCompile(`^\(\w+-\d+\)\x00`)
-	serviceName    = regexp.MustCompile(`\x00-[a-zA-Z]*n\x00?(\w+)`)
+	// isAlone matches the flag with which Squid has no workers.
+	isAlone     = regexp.MustCompile(`\x00-[a-zA-Z]*N`)
+	serviceName = regexp.MustCompile(`\x00-[a-zA-Z]*n\x00?([^\x00/]+)`)
 )
 
-// A deathWatch follows the processes of a Squid with several workers, through all its runs. Its zero value is ready.
+// A deathWatch follows the processes of a Squid, through all its runs. Its zero value is ready.
 type deathWatch struct {
 	// master is a folder in /proc, or "". workers are its children's ids, and identity is their cache.Identify.
 	master   string
@@ -32,17 +34,21 @@ type deathWatch struct {
 }
 
 // look reports whether a process has died since the last call. settings are those that the Squid starts from.
-func (d *deathWatch) look(settings string) (hasDied bool) {
+// A new run is followed only once it may serve, since a start that fails cuts nothing off.
+func (d *deathWatch) look(settings string, mayServe bool) (hasDied bool) {
 	select {
 	case hasDied = <-d.ended:
 		d.close()
 	default:
 	}
-	if d.master != "" && cache.Identify(d.workers) == d.identity {
+	if d.master == "" && (!mayServe || settings == "") || d.master != "" && cache.Identify(d.workers) == d.identity {
 		return hasDied
 	}
 	var workers []int
 	all := cache.StartedFrom("squid", settings, settingsOf)
+	if d.master == "" && len(all) == 1 && isAlone.MatchString(cache.ProcFile(all[0], "cmdline")) {
+		d.follow(all[0])
+	}
 	for _, process := range all {
 		if !workersCommand.MatchString(cache.ProcFile(process, "cmdline")) {
 			continue

@@ -48,8 +48,8 @@ type countWitness struct {
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
-	// leaks is from Squid's last answer.
-	leaks bool
+	// hasAnswered is of the last question, and leaks is from the last answer.
+	hasAnswered, leaks bool
 	// nextListing is when Squid may next be asked for its requests under way.
 	nextListing time.Time
 }
@@ -66,9 +66,7 @@ func (squid) Witness(ctx context.Context, path string, every time.Duration, logg
 	for said := ""; ctx.Err() == nil; {
 		asked, pause := time.Now(), min(every, askSquidEvery)
 		c, err := w.compare(ctx)
-		if !w.leaks {
-			deaths.close()
-		} else if deaths.look(w.where.Settings) && diedAt.IsZero() {
+		if deaths.look(w.where.Settings, w.leaks || w.hasAnswered) && diedAt.IsZero() {
 			diedAt = asked
 		}
 		if !diedAt.IsZero() && w.NoteDeath(diedAt) == nil {
@@ -162,7 +160,8 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 		}
 		var a managersAnswer
 		a, unanswered = w.ask(ctx)
-		if a.State == spool.Answered {
+		w.hasAnswered = a.State == spool.Answered
+		if w.hasAnswered {
 			w.leaks = a.leaks
 		}
 		if a.leaks {

@@ -79,9 +79,9 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 					earlier.Begin = fmt.Sprintf("bereq %d retry", id)
 				}
 				c.Attempts[next] = attempt{earlier.Begin, d.nameOf(whole), earlier.Fetches}
-				c.noteSuccessor(id, text)
+				c.noteSuccessor(text)
 			} else if bytes.HasPrefix(text, []byte("bereq ")) && c.fetchGoesOn(id, whole) {
-				c.noteSuccessor(id, text)
+				c.noteSuccessor(text)
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions

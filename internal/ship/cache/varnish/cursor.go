@@ -37,7 +37,7 @@ type cursor struct {
 type memory struct {
 	// Open has the records so far of the transactions that have begun and not ended.
 	Open map[uint64][]byte
-	// Begun has the transactions that are known to be under way, each with the last ping before its request.
+	// Begun has the transactions that are known to be under way. Its values are unused, and keep the saved form.
 	Begun map[uint64]int64
 	// Attempts has what was handed on to those that have not ended.
 	Attempts map[uint64]attempt
@@ -64,8 +64,6 @@ type memory struct {
 	// Reclen is vsl_reclen as it was last read, or 0. FormerReclens has when each earlier one was found changed.
 	Reclen        int
 	FormerReclens map[int]int64
-	// Stopped says that the worker has been told to exit.
-	Stopped bool
 }
 
 // A savedMemory outlasts the logger, since a download can outlast its first records in the ring.
@@ -101,7 +99,7 @@ func (c *cursor) recall(path string) bool {
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
 		c.place, c.Pinged, c.Since = saved.Place, saved.Memory.Pinged, saved.Memory.Since
-		c.Debugs, c.Watched, c.Stopped = saved.Memory.Debugs, saved.Memory.Watched, saved.Memory.Stopped
+		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		c.Reclen = cmp.Or(saved.Memory.Reclen, c.Reclen)
 		maps.Copy(c.FormerReclens, saved.Memory.FormerReclens)
 		maps.Copy(c.Sessions, saved.Memory.Sessions)
@@ -152,7 +150,6 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			c.notePing(batch[c.ring.headSize:])
 			c.noteSession(batch)
 			c.noteRequest(batch)
-			c.Stopped = c.Stopped || bytes.HasPrefix(batch[c.ring.headSize:], []byte(workerStops))
 			continue
 		}
 		id, begins, ends, err := c.ring.describe(batch)

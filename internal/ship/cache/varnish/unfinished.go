@@ -14,26 +14,19 @@ import (
 // cutOff is the Begin record of a made-up transaction, whose line leaves the built-in counters partly counted.
 const cutOff = "req 0 cut_off"
 
-// workerStops starts the last record of a worker that exits in good order.
-const workerStops = "EOF on CLI connection"
-
 // noteRequest notes the start of a request, if a lone record shows one.
 func (c *cursor) noteRequest(record []byte) {
 	if tag, _ := c.ring.firstRecord(record); tag == c.ring.tagLink {
-		c.noteSuccessor(c.ring.idOf(record), record[c.ring.headSize:])
+		c.noteSuccessor(record[c.ring.headSize:])
 	}
 }
 
 // noteSuccessor takes the text of a Link record, to a transaction that is under way.
-func (c *cursor) noteSuccessor(id uint64, link []byte) {
-	pinged, known := c.Begun[id]
-	if !known {
-		pinged = c.Pinged
-	}
+func (c *cursor) noteSuccessor(link []byte) {
 	_, text, _ := strings.Cut(string(link), " ")
 	text, _, _ = strings.Cut(text, " ")
 	if next, err := strconv.ParseUint(text, 10, 64); err == nil {
-		c.Begun[next] = pinged
+		c.Begun[next] = 0
 	}
 }
 
@@ -42,17 +35,14 @@ func (c *cursor) fetchGoesOn(id uint64, records []byte) bool {
 	return c.Fetched[id] == nil && c.Since != 0 && c.ring.micros(records, "Start") >= c.Since
 }
 
-// unfinished returns the made-up transaction, once, if a run has ended with one under way. A kill or a
-// crash, like a power cut, may take those since the last ping with no mark.
+// unfinished returns the made-up transaction, once, if a run has ended with one under way.
 func (c *cursor) unfinished() []byte {
-	defer clear(c.Begun)
-	d := &c.ring.dialect
-	for _, pinged := range c.Begun {
-		if pinged < c.Pinged || c.Stopped {
-			head := d.requestHead()
-			return slices.Concat(d.record(head, d.tagBegin, cutOff), d.record(head, d.tagTime, "Start: "+cmp.Or(c.sincePing(), c.ring.text(c.last, d.tagTime, "Start: "))),
-				d.record(head, d.tagURL, "/"), d.record(head, d.tagEnd, ""))
-		}
+	if len(c.Begun) == 0 {
+		return nil
 	}
-	return nil
+	clear(c.Begun)
+	d := &c.ring.dialect
+	head := d.requestHead()
+	return slices.Concat(d.record(head, d.tagBegin, cutOff), d.record(head, d.tagTime, "Start: "+cmp.Or(c.sincePing(), c.ring.text(c.last, d.tagTime, "Start: "))),
+		d.record(head, d.tagURL, "/"), d.record(head, d.tagEnd, ""))
 }
