@@ -109,7 +109,10 @@ func (s *shipper) reportDoubts(ctx context.Context) error {
 	}
 	s.feed.reporting.Lock()
 	defer s.feed.reporting.Unlock()
-	if told := s.feed.toldDoubted; told != 0 && told <= st.DoubtedSince {
+	s.feed.mu.Lock()
+	stillWaits := s.feed.waitsFor != ""
+	s.feed.mu.Unlock()
+	if told := s.feed.toldDoubted; stillWaits && told != 0 && told <= st.DoubtedSince {
 		return nil
 	} else if err := s.sendReport(ctx, st.DoubtedSince); !client.Permanent(err) {
 		return err

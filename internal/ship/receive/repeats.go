@@ -168,6 +168,7 @@ type Sorted struct {
 	ofRequests, ofRecords, ofSamples []xxh3.Uint128
 	pieces                           pieces
 	passed                           []passedRun
+	samplesBefore                    uint64
 }
 
 // A TimeOf returns the time at which a line counts, or the zero time.
@@ -189,6 +190,7 @@ func (m *Memory) sumOf(r Record, timeOf TimeOf) xxh3.Uint128 {
 // Sort parts the new lines of what Inbox.Take has returned from the others, and writes their sums after a
 // position. Call Keep or Forget next. After an error nothing has changed.
 func (m *Memory) Sort(requests []*Request, at Position, past Past, timeOf TimeOf) (s Sorted, _ error) {
+	s.samplesBefore = at.Samples
 	rereader := m.newRereader(at, past, timeOf)
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &s.ofRequests)

@@ -31,8 +31,7 @@ type rereader struct {
 	timeOf TimeOf
 	// ends has the sums of each run's first and last line.
 	ends map[uint64]bool
-	// hasForgotten means that the sums of some records are gone.
-	hasForgotten bool
+	at   Position
 	// passed has what it has added to Reread.
 	passed []passedRun
 }
@@ -44,7 +43,7 @@ type passedRun struct {
 }
 
 func (m *Memory) newRereader(at Position, past Past, timeOf TimeOf) *rereader {
-	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]bool{}, hasForgotten: at.Records > m.records.kept}
+	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]bool{}, at: at}
 	for _, r := range past.Runs {
 		rr.ends[r.Head], rr.ends[r.Tail] = true, true
 	}
@@ -58,7 +57,7 @@ func (rr *rereader) unixOf(r Record) int64 { return max(rr.timeOf(r.Line).Unix()
 // find reports for each of a request's records whether to pass over it.
 func (rr *rereader) find(records []Record) (isOld []bool) {
 	isOld = make([]bool, len(records))
-	if !rr.hasForgotten {
+	if rr.at.Records <= rr.records.kept { // none is forgotten
 		return isOld
 	}
 	logs := map[uint64][]int{}
@@ -85,11 +84,26 @@ func (rr *rereader) findIn(records []Record, stretch []int, isOld []bool) {
 	for n, i := range stretch {
 		r := records[i]
 		showsFile := isSample(r.Sum) && rr.samples.has[r.Sum] || rr.ends[r.Sum.Lo] ||
-			(n == 0 || n == len(stretch)-1) && rr.Reread.touch(runOf(r))
+			(n == 0 || n == len(stretch)-1) && rr.Reread.touch(runOf(r)) || n == 0 && rr.isTooOldToShow(r)
 		if showsFile && !rr.findAround(records, stretch, n, isOld) {
 			return
 		}
 	}
+}
+
+// hasLostSamples reports whether a run may have lines whose samples are gone too.
+func (rr *rereader) hasLostSamples(run Run) bool {
+	return run.Log != 0 && rr.at.Samples > run.Samples+rr.samples.kept
+}
+
+// isTooOldToShow reports whether a record lies well within a run that has lost samples, and neither starts nor continues a file.
+// If it is from another file of that name after all, that file's next lines follow a hole.
+func (rr *rereader) isTooOldToShow(r Record) bool {
+	if r.Extent.Offset == 0 || !slices.ContainsFunc(rr.Runs, rr.hasLostSamples) || rr.Runs.touch(runOf(r)) {
+		return false
+	}
+	came, found := rr.runWith(r)
+	return found && rr.hasLostSamples(came) && rr.unixOf(r) < came.Last-disorder
 }
 
 // findAround passes over a record whose file is known, with its neighbours in the same run. It is false if they do not fit that run.
@@ -148,7 +162,7 @@ func (rr *rereader) passOver(records []Record, stretch []int, came Run, isOld []
 	passed := runOf(first).join(runOf(last))
 	passed.First, passed.Last = rr.unixOf(first), rr.unixOf(last)
 	neverCame := func(i int) bool { return isSample(records[i].Sum) && !rr.samples.has[records[i].Sum] }
-	if !came.spans(passed.First) || !came.spans(passed.Last) || slices.ContainsFunc(stretch, neverCame) {
+	if !came.spans(passed.First) || !came.spans(passed.Last) || !rr.hasLostSamples(came) && slices.ContainsFunc(stretch, neverCame) {
 		return false
 	}
 	for _, i := range stretch {

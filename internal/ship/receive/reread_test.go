@@ -24,9 +24,9 @@ type smallReceiver struct {
 	hasGap   bool
 }
 
-func newSmallReceiver(t *testing.T) *smallReceiver {
+func newSmallReceiver(t *testing.T, samples uint64) *smallReceiver {
 	m := &Memory{
-		requests: ring{kept: 1000, spare: 1}, records: ring{kept: 2000, spare: 5000}, samples: ring{kept: 1000, spare: 100},
+		requests: ring{kept: 1000, spare: 1}, records: ring{kept: 2000, spare: 5000}, samples: ring{kept: samples, spare: 100},
 		write: func(string, []byte, int64) error { return nil },
 	}
 	for _, r := range []*ring{&m.requests, &m.records, &m.samples} {
@@ -69,7 +69,11 @@ func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
 		inRequests := func(records []Record, size int) [][]Record { return slices.Collect(slices.Chunk(records, size)) }
 		isShuffled, isUpgraded, isSmall := seed&1 != 0, seed&2 != 0, seed&4 != 0
 		first, second := newFile(5000+random.IntN(3000)), newFile(1+random.IntN(4000))
-		r, sent := newSmallReceiver(t), slices.Concat(first, second)
+		samples := uint64(1000)
+		if !isUpgraded && seed&8 != 0 {
+			samples = 3 // so the first file's are gone too
+		}
+		r, sent := newSmallReceiver(t, samples), slices.Concat(first, second)
 		upgradedAt := 4000 + random.IntN(len(sent)-4000)
 		if !isUpgraded || upgradedAt < len(first)-100 {
 			sent = slices.Delete(sent, len(first)-random.IntN(100), len(first))

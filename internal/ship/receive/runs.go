@@ -32,6 +32,8 @@ type Run struct {
 	// Head and Tail are parts of their sums, or 0.
 	Head uint64 `json:"head,omitzero"`
 	Tail uint64 `json:"tail,omitzero"`
+	// Samples is how many the outbox had stored before any of its lines.
+	Samples uint64 `json:"samples,omitzero"`
 	// InBytes means that two of the log's lines have fitted exactly, so its offsets count the bytes of the text that is sent.
 	InBytes bool `json:"in_bytes,omitzero"`
 	// HoleSince is the Unix time since which the lines before From have been awaited, or 0.
@@ -62,7 +64,7 @@ func (r Run) isEarlierThan(other Run) bool {
 func (r Run) join(next Run) Run {
 	next.InBytes = r.InBytes || next.InBytes
 	next.From, next.First, next.Head = r.From, cmp.Or(r.First, next.First), r.Head
-	next.Last = cmp.Or(next.Last, r.Last)
+	next.Last, next.Samples = cmp.Or(next.Last, r.Last), min(r.Samples, next.Samples)
 	next.HoleSince, next.IsFirst = r.HoleSince, r.IsFirst
 	return next
 }
@@ -125,6 +127,7 @@ func (runs Runs) With(s Sorted, timeOf TimeOf, now time.Time) (_ Runs, lost []Ho
 			continue // such offsets may be line numbers, or the text only a part of the line
 		}
 		next := p.Run
+		next.Samples = s.samplesBefore
 		next.First, next.Last, next.InBytes = max(timeOf(p.first).Unix(), 0), max(timeOf(p.last).Unix(), 0), inBytes[p.Log]
 		isOfLog := func(r Run) bool { return r.Log == next.Log }
 		// A collector may have been told to start at the end of its log. Earlier lines show that it started before those.

@@ -8,6 +8,8 @@
 
 **Fix.** A known line shows which file its neighbours are from, and that file's run says which offsets have come (`receive/reread.go`). Known lines are the samples, the first and last of each run, and those next to lines that were just passed over. Lines past the run's end count, so reading a file again brings in what was dropped at its rotation.
 
+The samples last for 134 million records, or half a day at 3,000 a second. A run that is older is trusted by its offsets and times alone, for lines that continue no other run. A wrong guess leaves a hole in the other file, which is a gap.
+
 An earlier release noted no runs. There, the lines around a sample are taken to have come, up to the first remembered one or the time of the upgrade. If that release lost a few lines at the end of a long-forgotten file, they stay lost, as they were before.
 
 It is still a gap if a line that would be a sample never came, or if a request with no known line counted before its neighbours came. That takes two of these three: small requests, disorder and an upgrade.
