@@ -17,6 +17,8 @@ const (
 	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
 	warmSlots = 1 << 18
 	warmEvery = 10 * time.Second
+	// A burst has ended once no tallies have needed to catch up for one part in calmParts of that.
+	calmParts = 7
 	// A store that gains over loadingKeys in loadingLook is being loaded.
 	loadingKeys, loadingLook = 5000, 500 * time.Millisecond
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
@@ -38,6 +40,7 @@ func (s *Store) upkeepLoop() {
 			return
 		case <-s.upkeepDue:
 			s.catchUp()
+			wake(s.caughtUp)
 		case <-ticker.C:
 			s.evict()
 			s.watchRoom()
@@ -48,8 +51,26 @@ func (s *Store) upkeepLoop() {
 
 // warmLoop is apart from upkeepLoop, since it rests between its scans.
 func (s *Store) warmLoop() {
-	for s.rest(warmEvery) {
+	for s.awaitWarming() {
 		s.warm()
+	}
+}
+
+// awaitWarming waits for the next look, or until a burst of updates has ended. Tallies may have fallen
+// out of the logs of changes in it, and the next questions would each scan. It reports whether the store is still open.
+func (s *Store) awaitWarming() bool {
+	var calm <-chan time.Time
+	for due := time.After(s.opts.limits.warmRest); ; {
+		select {
+		case <-s.stop:
+			return false
+		case <-s.caughtUp:
+			calm = time.After(s.opts.limits.warmRest / calmParts)
+		case <-calm:
+			return true
+		case <-due:
+			return true
+		}
 	}
 }
 
@@ -83,6 +104,7 @@ func (s *Store) askForUpkeep(updates int) {
 func (s *Store) evict() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.spareFlood()
 	s.tallies.evict(&s.opts.limits, s.uptime())
 }
 
@@ -125,9 +147,9 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
-		for _, sp := range s.tallies.spans {
-			if sp.shared != nil && !sp.ended() {
-				needed[sp.counter] = min(needed[sp.counter], sp.shared.position)
+		for key, shared := range s.tallies.sharing.scans {
+			if !key.ended() {
+				needed[key.counter] = min(needed[key.counter], shared.position)
 			}
 		}
 		for counter, oldest := range s.undo.pins[0].changed {
@@ -246,7 +268,7 @@ func (s *Store) rehearse(was *tally, open func(*Snapshot) (*Table, error)) {
 		t.tally.mu.Lock()
 		t.tally.listed = max(t.tally.listed, listed) // or its scan may be too shallow
 		t.tally.mu.Unlock()
-		if sp := t.tally.span; sp.readsBaselines() && sp.bytes() < was.span.bytes() {
+		if sp := t.tally.span; sp.readsBaselines() && len(sp.knownSlots()) < len(was.span.knownSlots()) {
 			_, _ = sp.recall(p, was.span.knownSlots())
 		}
 	}
