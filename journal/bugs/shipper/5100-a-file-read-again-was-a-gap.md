@@ -21,4 +21,4 @@ It is still a gap if a line that would be a sample never came, or if a request w
 
 **Test.** `TestAFileThatIsReadAgainCountsOnceOrIsAGap`, a model of orders, sizes and upgrades. The real Collector and Fluent Bit were exact after an upgrade from 0.3.0 with two files of 420,000 lines.
 
-**Cost.** 0.07 µs for each record, once the outbox has forgotten any.
+**Cost.** 0.07 µs for each record, once the outbox has forgotten any. Recent windows wait while a file is read again, and on an idle log for 40 s more.
