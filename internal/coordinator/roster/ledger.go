@@ -48,12 +48,16 @@ type Ledger struct {
 	view  atomic.Pointer[view]
 	marks marks
 	hints hints
+	// unheard is nil unless the store has been restored.
+	unheard atomic.Pointer[unheard]
 	// saved is marks.changes as of the last write that stored them all.
 	saved atomic.Uint64
 	// retractions counts the raises that will never be stored, because their certificates were revoked.
 	retractions atomic.Uint64
 	// absorbed counts the reads that have brought marks.
 	absorbed atomic.Uint64
+	// lastRead is when the last shared read that succeeded began, or nil.
+	lastRead atomic.Pointer[time.Time]
 	// readDue and saveDue wake Run.
 	readDue, saveDue chan struct{}
 	reads, writes    health

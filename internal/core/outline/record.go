@@ -148,7 +148,7 @@ func (r *Record) isBefore(head *proof.Source) bool {
 // take moves a record that nobody else has seen to a new head, with its recap.
 // If the branch's clock is slow, the head is put in its true step, and the edges that rest on that clock alone are left out.
 func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) error {
-	recap, whole, err := readRecap(m, head.Snapshot.Seq, r.Edges, hour)
+	recap, whole, err := readRecap(m, head.Snapshot.Seq, &r.History, hour)
 	if err != nil {
 		return err
 	}
@@ -159,18 +159,18 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 		// The recap is saved as if it had had them. The branch has sent no such recap, and so must not build on it.
 		times := timesOf(m.Step, hour)
 		whole = false
-		m.Edges = tellEdges(times, append(recap.Edges, kept...))
+		m.Edges, m.Further = tellEdges(times, append(recap.Edges, kept...)), tellFurther(recap.Further)
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
 	if step := window.Step(hour); slowMillis > 0 {
 		whole = false
 		m.Step = max(head.Snapshot.TakenAtMillis+slowMillis, 0) / 1000 / step * step
 		times := timesOf(m.Step, hour)
-		m.Edges, m.Doubted = tellEdges(times, recap.Edges), nil
+		m.Edges, m.Further, m.Doubted = tellEdges(times, recap.Edges), tellFurther(recap.Further), nil
 		recap.Step, recap.Edges, recap.Doubted = m.Step, readEdges(times, m.Edges, nil), nil
 	}
 	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
-	if !followsFrom(r.Edges, m, recap.Edges, hour) {
+	if !followsFrom(r.Edges, m, recap.Edges, hour) || !slices.Equal(r.Further, recap.Further) {
 		r.Base, r.BaseStep = r.Told, m.Step
 	} else if m.Step > r.BaseStep+window.Step(hour) {
 		r.Base = nil
@@ -195,7 +195,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	}
 	r.setHead(head)
 	r.Step, r.Roofs, r.Losses, r.ID = recap.Step, recap.Roofs, recap.Losses, 0
-	r.Doubted = recap.Doubted
+	r.Doubted, r.Further, r.Gaps = recap.Doubted, recap.Further, recap.Gaps
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
 	}
@@ -221,7 +221,12 @@ func (r *Record) confirmed(doubted item.Edges) item.Edges {
 // Withdraws reports whether the record lacks an edge that an earlier one had, and that is still kept. The
 // branch has then found something amiss, such as a gap in its log, of which its earlier reports do not tell.
 func (r *Record) Withdraws(earlier *Record, hour int64) bool {
-	if earlier == nil || slices.Equal(r.Edges, earlier.Edges) {
+	if earlier == nil {
+		return false
+	}
+	if r.LastFlaw() != earlier.LastFlaw() && r.withdrawsFurther(earlier, hour) {
+		return true
+	} else if slices.Equal(r.Edges, earlier.Edges) {
 		return false
 	}
 	return slices.ContainsFunc(earlier.Edges, func(e item.Edge) bool {
@@ -231,6 +236,22 @@ func (r *Record) Withdraws(earlier *Record, hour int64) bool {
 		_, doubted := r.Doubted.At(e.Time)
 		return !doubted && slices.Contains(timesOf(r.Step, hour), e.Time)
 	})
+}
+
+// withdrawsFurther is Withdraws for the further edges. Days and months expire by a calendar
+// that only the branch knows, so the caller asks only after a new flaw.
+func (r *Record) withdrawsFurther(earlier *Record, hour int64) bool {
+	isNews := func(gap [2]int64) bool {
+		last := min(gap[1], earlier.Step) // the earlier record has no edge in later steps
+		return !slices.ContainsFunc(earlier.Gaps, func(known [2]int64) bool { return known[0] <= gap[0] && last <= known[1] })
+	}
+	isGone := func(e item.Edge) bool {
+		if slices.Contains(r.Further, e) {
+			return false
+		}
+		return slices.Contains(timesOf(r.Step, hour), e.Time) || !slices.Contains(window.Edges(earlier.Step, hour), e.Time)
+	}
+	return len(earlier.Further) > 0 && slices.ContainsFunc(r.Gaps, isNews) || slices.ContainsFunc(earlier.Further, isGone)
 }
 
 // void gives up all that is not of the head itself.
