@@ -128,8 +128,11 @@ func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
 			doomed = append(doomed, worker)
 		}
 	}
-	for _, pid := range doomed {
-		_ = syscall.Kill(pid, syscall.SIGKILL)
+	// A worker that saw its master's end would exit in good order.
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for _, pid := range doomed {
+			_ = syscall.Kill(pid, signal)
+		}
 	}
 	cachetest.Eventually(t, func() error {
 		if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), "cut_off") {
