@@ -290,7 +290,6 @@
 | [2941](2941-an-outbox-that-nobody-named.md) | An outbox that nobody named replayed into another branch |
 | [2922](2922-the-advice-chose-a-host.md) | The advice chose a host, and Compose's tag hid one |
 | [2970](2970-a-visitors-run-stopped-runs-with-once.md) | A visitor's long run stopped every run with --once |
-| [2971](2971-a-second-start-under-another-path-open.md) | A second start under another path leaves a wait (open) |
 | [2768](2768-a-lease-failed-a-set-up.md) | A lease on a spool failed a set-up |
 | [3403](3403-an-older-shipper-could-not-replay.md) | After going back, a shipper could not replay its outbox |
 | [3810](3810-an-import-left-lines-out-of-the-spaces.md) | An import left most lines out of the other key spaces |
@@ -348,3 +347,5 @@
 | [4508](4508-a-refusal-that-cannot-be-told.md) | A refusal that the branch could not be told of left no mark |
 | [4702](4702-a-hole-before-the-first-record.md) | A hole just before a log's first record to arrive was not noticed |
 | [5100](5100-a-file-read-again-was-a-gap.md) | A file that a collector read again was a gap |
+| [2971](2971-a-second-start-under-another-path.md) | A second start under another path left a wait |
+| [5101](5101-a-kill-hid-new-requests.md) | A kill with only new requests under way left no mark |
