@@ -1,7 +1,7 @@
 # Trying the last fixes of 0.3.0
 
 A model that had written none of them tried the fixes that testers had made to their own finds. It found two bugs, and no loss or wrong answer:
-[2970](../bugs/shipper/2970-a-visitors-run-stopped-runs-with-once.md), which is fixed, and [2971](../bugs/shipper/2971-a-second-start-under-another-path-open.md), which is open.
+[2970](../bugs/shipper/2970-a-visitors-run-stopped-runs-with-once.md), which is fixed, and [2971](../bugs/shipper/2971-a-second-start-under-another-path.md), which is open.
 
 | What was tried | Result |
 | --- | --- |
