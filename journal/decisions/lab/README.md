@@ -34,3 +34,4 @@
 | [3402](3402-rpm-and-image.md) | An RPM, and an image without an engine | |
 | [3501](3501-a-lab-for-9600-stand-ins.md) | A lab for 9,600 stand-ins | |
 | [3700](3700-the-last-question-for-many-hosts.md) | The question for many hosts, a fourth time | |
+| [5200](5200-the-question-for-many-hosts-a-fifth-time.md) | The question for many hosts, a fifth time |  |
