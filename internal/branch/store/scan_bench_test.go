@@ -26,6 +26,7 @@ func BenchmarkScans(b *testing.B) {
 		{"15 minutes of the widest directory", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[0]}},
 		{"15 minutes of the narrowest", item.Selection{Counter: 1, Since: ago(15), Prefix: wide[len(wide)-1]}},
 		{"15 minutes of a third counter", item.Selection{Counter: 2, Since: ago(15)}},
+		{"a long window", item.Selection{Counter: 1, Since: ago(10)}},
 		{"5 minutes that have ended", item.Selection{Counter: 1, Since: ago(10), Until: ago(5)}},
 		{"all time", item.Selection{Counter: 2}},
 	}
@@ -40,10 +41,14 @@ func BenchmarkScans(b *testing.B) {
 					}
 				}
 			}))
-			p := f.Pin()
+			p, touched := f.Pin(), f.rows.Touched
+			if c.what == "a long window" { // whose slots the rows do not know
+				f.rows.Touched = nil
+			}
 			pprof.Do(b.Context(), pprof.Labels("case", c.what), func(context.Context) {
 				costs[i] = append(costs[i], processorTime(func() { items[i] = must(p.Select(c.Selection)).Histogram().Above(0) }))
 			})
+			f.rows.Touched = touched
 			p.Close()
 		}
 	}

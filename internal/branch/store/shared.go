@@ -5,7 +5,6 @@ package store
 // parts under it. Most of a scan's time is the wait for its rows, and those have the second counter too.
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -109,8 +108,8 @@ func (ps *prefixes) readyWide() []*filter {
 // begin makes a tally that has no scan, at a snapshot's position or at another. The caller holds t.mu.
 //
 // It takes the span's shared scan if that has its directory. If there is none, the first wide directory in a window is scanned alone,
-// which costs less, unless another comes meanwhile. One that follows it soon makes the shared scan. So does a tally of all keys, which
-// reads them all anyway.
+// which costs less, unless another comes meanwhile. One that follows it soon makes the shared scan. So does a tally of all keys if
+// that adds little: in a window that has ended, or whose slots the rows know.
 func (t *tally) begin(p *Snapshot) error {
 	if !t.readsBaselines() || t.sieve != nil || t.tree != nil || p.deepSlots(0, t.listed) > p.deepSlots(0, 0) {
 		return t.scan(p)
@@ -120,19 +119,23 @@ func (t *tally) begin(p *Snapshot) error {
 	}
 	ts := &p.store.tallies
 	var asked *demand
+	cheap := t.filter == nil
 	err := p.write(func() {
 		if wide := ts.prefixes.readyWide(); len(wide) > 0 && (t.filter == nil || slices.Contains(wide, t.filter)) {
 			asked = ts.sharing.demand(t.spanKey, p.store.uptime())
 		}
+		cheap = cheap && (t.ended() || p.store.rows.Touched.Knows(t.sinceSeq))
 	})
-	if err != nil || asked == nil {
-		return cmp.Or(err, t.scan(p))
+	if err != nil {
+		return err
+	} else if asked == nil {
+		return t.scan(p)
 	}
 	defer p.takeScanTurn()()
 	if t.takeShared(p) {
 		return nil
 	}
-	if joined := func() bool { return asked.tallies.Load() > 1 }; t.filter != nil && !joined() {
+	if joined := func() bool { return asked.tallies.Load() > 1 }; !cheap && !joined() {
 		if err := t.scanUnless(p, joined); err != nil || t.scanned() {
 			return err
 		}

@@ -320,6 +320,28 @@ func interruptedFS() (vfs.FS, func(func())) {
 	})), func(do func()) { pending.Store(&do) }
 }
 
+func TestTheFirstQuestionAboutALongWindowIsScannedAlone(t *testing.T) {
+	t.Parallel()
+	s, m, c, rng := wideStore(t, vfs.NewMem())
+	since := c.Load() / step * step
+	for range 4 {
+		c.Add(step)
+		lines := nestedLines(rng, 100, 0, 20_000)
+		mustSend(t, s, "", 0, lines...)
+		m.add(c.Load(), lines)
+	}
+	p := s.Pin()
+	defer p.Close()
+	for i, prefix := range []string{"", "/a/"} {
+		m.checkLargest(t, p, item.Selection{Prefix: prefix, Since: since})
+		must(0, p.read(func() {
+			if got := len(s.tallies.sharing.scans); got != 2*i {
+				t.Errorf("%d questions left %d shared scans", 1+i, got)
+			}
+		}))
+	}
+}
+
 func TestALoneScanGivesWayToASharedOneWhenAnotherPanelComes(t *testing.T) {
 	t.Parallel()
 	fs, duringScan := interruptedFS()

@@ -47,6 +47,9 @@ func (t touched) after(seq uint64) touched {
 	return t
 }
 
+// Knows reports whether the slots that have changed after a seq are known.
+func (t touched) Knows(seq uint64) bool { return t.after(seq) != nil }
+
 // Since returns those of a chunk's slots that may have changed after a seq.
 func (t touched) Since(seq uint64, chunk int) (set SlotSet) {
 	stretches := t.after(seq)
