@@ -54,7 +54,7 @@ func (f *filter) has(slot uint32) bool { return f == nil || f.covers[f.codes[slo
 
 // keep takes a bit for each slot from first on, and leaves those that pass the filter, which may be nil.
 func (f *filter) keep(first uint32, words []uint64) {
-	if f == nil {
+	if f == nil || !f.nested && keepRare(f.codes[first:min(int(first)+64*len(words), len(f.codes))], f.code, words) {
 		return
 	}
 	for i, word := range words {
@@ -66,6 +66,23 @@ func (f *filter) keep(first uint32, words []uint64) {
 			words[i] &= choose(codes, &f.covers)
 		}
 	}
+}
+
+// keepRare is keep for the codes of at most a chunk, if few of them are the one wanted. The library finds those several times as fast.
+func keepRare(codes []uint8, code uint8, words []uint64) (rare bool) {
+	n := bytes.Count(codes, []byte{code})
+	if n > len(words) {
+		return false
+	}
+	var found rows.SlotSet
+	for at := -1; n > 0; n-- {
+		at += 1 + bytes.IndexByte(codes[at+1:], code)
+		found[at/64] |= 1 << (at % 64)
+	}
+	for i := range words {
+		words[i] &= found[i]
+	}
+	return true
 }
 
 // among returns a bit for each code that passes the filter.

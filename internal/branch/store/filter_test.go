@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // nestedKey has five directories with a choice of two names each, of which one is far more common.
@@ -132,5 +135,38 @@ func TestChangesThatHaveLeftTheLogKeepTheirPrefix(t *testing.T) {
 	wantError(t, errors.Join(changes.choose(p, outer, from), changes.each(p, outer, func(_ uint32, from, to uint64) { risen += to - from })), nil)
 	if risen != 3*pageChanges {
 		t.Errorf("/a/ has risen by %d, want %d", risen, 3*pageChanges)
+	}
+}
+
+func TestAFilterKeepsItsSlotsHoweverRareTheyAre(t *testing.T) {
+	rng, rare := rand.New(rand.NewPCG(tier.Seed(t), 1)), 0
+	for range 300 {
+		f, oneIn := &filter{prefixes: &prefixes{codes: make([]uint8, rows.ChunkSlots+1+rng.IntN(2*rows.ChunkSlots))}, code: 7}, 1<<rng.IntN(13)
+		f.covers[f.code] = 1
+		for slot := range f.codes {
+			if rng.IntN(oneIn) == 0 {
+				f.codes[slot] = f.code + uint8(rng.IntN(2))
+			}
+		}
+		codes := f.codes[rows.ChunkSlots:min(2*rows.ChunkSlots, len(f.codes))]
+		got, want := make([]uint64, blocksFor(len(codes), 64)), make([]uint64, blocksFor(len(codes), 64))
+		for i := range got {
+			got[i] = rng.Uint64()
+		}
+		for i, code := range codes {
+			if code == f.code {
+				want[i/64] |= got[i/64] & (1 << (i % 64))
+			}
+		}
+		if keepRare(codes, f.code, slices.Clone(got)) {
+			rare++
+		}
+		f.keep(rows.ChunkSlots, got)
+		if !slices.Equal(got, want) {
+			t.Fatalf("with one slot in %d it keeps %x, want %x", oneIn, got, want)
+		}
+	}
+	if rare == 0 {
+		t.Error("no code was rare")
 	}
 }

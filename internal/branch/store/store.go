@@ -23,7 +23,7 @@
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
 // (filter.go), or from one pass over the keys (pass.go, sieve.go), as are their groups (tree.go).
-// The widest directories are kept ready, and share their scans (wide.go).
+// The widest directories are kept ready, and share their scans (wide.go, shared.go).
 // Long work lets short reads pass (pace.go), and slows a flood (throttle.go).
 // The number of keys has a limit (full.go).
 //
