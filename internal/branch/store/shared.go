@@ -29,22 +29,6 @@ type sharedScan struct {
 	madeAt   time.Duration
 	// The parts are by their directories. That of "" has the keys that are in none.
 	parts map[string]*scan
-	// byCode has the part of each code, as it was.
-	byCode [256]*scan
-}
-
-// fixedOf returns the fixed amount of a slot that has a code, if that is listed. The scan may be nil.
-// A question's names are mostly among the largest of their directories, in its other counters too.
-func (sc *sharedScan) fixedOf(slot uint32, code uint8) (fixed uint64, found bool) {
-	if sc == nil {
-		return 0, false
-	}
-	listed := sc.byCode[code].above
-	i, found := slices.BinarySearchFunc(listed, slot, func(it slotValue, slot uint32) int { return int(it.slot) - int(slot) })
-	if !found {
-		return 0, false
-	}
-	return listed[i].fixed(), true
 }
 
 // sharing has the shared scans that are kept, and says in which windows more are worth making. It is guarded by Store.mu.
@@ -226,9 +210,6 @@ func (k spanKey) scanShared(p *Snapshot) error {
 			if i > 0 {
 				shared.parts[d.wide[i-1].prefix] = &parts[i]
 			}
-		}
-		for code, part := range &d.byCode {
-			shared.byCode[code] = &parts[part]
 		}
 		if err := p.write(func() { ts.sharing.scans[all.spanKey] = shared }); err != nil {
 			return err

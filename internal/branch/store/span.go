@@ -104,21 +104,16 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 }
 
 // fetchFew is fetch for the slots that a question names. It reads no baseline for those that have had nothing here in
-// the window, or never anything in a rare counter, since the rows give their amounts. Nor for those that a shared scan lists.
+// the window, or never anything in a rare counter, since the rows give their amounts.
 func (k spanKey) fetchFew(p *Snapshot, slots []uint32) ([]uint64, error) {
 	fixed, done := make([]uint64, len(slots)), 0
 	left, places := make([]uint32, 0, len(slots)), make([]int32, 0, len(slots))
 	err := p.inChunks(slots, func(chunk []uint32) {
-		r, ts := p.store.rows, &p.store.tallies
+		r := p.store.rows
 		r.Load(chunk, k.counter, rows.ValueMask, fixed[done:])
-		shared := ts.sharing.scans[k]
 		for _, slot := range chunk {
 			if fixed[done] > 0 && r.Touched.Has(k.sinceSeq, slot) {
-				var found bool
-				fixed[done], found = shared.fixedOf(slot, ts.prefixes.codeAt(slot))
-				if !found {
-					left, places = append(left, slot), append(places, int32(done))
-				}
+				left, places = append(left, slot), append(places, int32(done))
 			} else if k.ended() {
 				fixed[done] = 0
 			}

@@ -147,42 +147,6 @@ func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 	}))
 }
 
-func TestASharedScanSparesTheBaselineForTheLargestOfAnotherCounter(t *testing.T) {
-	t.Parallel()
-	var reads atomic.Int64
-	s, m, c, _ := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		if calledFrom("spanKey.fetchFew") {
-			reads.Add(1)
-		}
-		return nil
-	})))
-	p, sel := s.Pin(), item.Selection{Since: c.Load() / step * step}
-	defer p.Close()
-	m.checkLargest(t, p, sel)
-	sel.Counter = 1
-	table := must(p.Select(sel))
-	sums := m.sums(sel, table.SinceSeq(), p.Seq())
-	check := func(wanted func(uint64) bool) (n int) {
-		for key, value := range sums {
-			if wanted(value) {
-				n++
-				if got := table.Value(testSecret.ID([]byte(key))); got != value {
-					t.Fatalf("%s has %d, want %d", key, got, value)
-				}
-			}
-		}
-		return n
-	}
-	large := check(func(value uint64) bool { return value > 1<<28 })
-	if large == 0 || reads.Load() > 0 {
-		t.Errorf("%d large keys took %d reads", large, reads.Load())
-	}
-	check(func(value uint64) bool { return value == 2 })
-	if reads.Load() == 0 {
-		t.Error("small keys took no reads")
-	}
-}
-
 // Each poll asks at once about many prefixes of one window, at snapshots from before and after its shared scan. Meanwhile batches
 // come, codes pass to other prefixes, and keys are forgotten or move to the tail.
 func TestSharedScansAgainstModel(t *testing.T) {
