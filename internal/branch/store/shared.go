@@ -19,8 +19,8 @@ import (
 const (
 	// A shared scan is kept for sharedScanLife, which is longer than one poll of a dashboard.
 	sharedScanLife = 15 * time.Second
-	// While there are mostSharedScans, of about 1 MB each, other spans make none.
-	mostSharedScans = 6
+	// While there are mostSharedScans, of about 1 MB each, other spans make none. They are then kept only for crowdedScanLife.
+	mostSharedScans, crowdedScanLife = 6, 5 * time.Second
 )
 
 // A sharedScan has what one scan has found in each part of a span. It never changes.
@@ -44,10 +44,13 @@ type demand struct {
 	lastAt  time.Duration
 }
 
-// demand counts one more tally in a span's window.
+// demand counts one more tally in a span's window, and makes room for its scans.
 func (sh *sharing) demand(window spanKey, now time.Duration) *demand {
 	if sh.windows == nil {
 		sh.scans, sh.windows = map[spanKey]*sharedScan{}, map[spanKey]*demand{}
+	}
+	if len(sh.scans)+item.ReadyCounters > mostSharedScans {
+		maps.DeleteFunc(sh.scans, func(_ spanKey, sc *sharedScan) bool { return now-sc.madeAt > crowdedScanLife })
 	}
 	window.counter = 0
 	d := sh.windows[window]

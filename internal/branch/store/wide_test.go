@@ -95,7 +95,7 @@ func (m *model) checkLargest(t *testing.T, p *Snapshot, sel item.Selection) {
 	var levels item.Histogram
 	var total uint64
 	threshold, largest := table.Histogram().Leaving(20, 0).Ceiling(), map[item.ID]uint64{}
-	for key, value := range m.sums(sel, table.SinceSeq(), p.Seq()) {
+	for key, value := range m.sums(sel, table.SinceSeq(), table.Seq()) {
 		levels[item.LevelOf(value)]++
 		total += value
 		if value > threshold {
@@ -301,6 +301,32 @@ func TestTheFirstQuestionAboutALongWindowIsScannedAlone(t *testing.T) {
 		must(0, p.read(func() {
 			if got := len(s.tallies.sharing.scans); got != 2*i {
 				t.Errorf("%d questions left %d shared scans", 1+i, got)
+			}
+		}))
+	}
+}
+
+func TestTheSharedScansOfEarlierQuestionsMakeRoom(t *testing.T) {
+	t.Parallel()
+	s, m, c, rng := wideStore(t, vfs.NewMem())
+	c.Add(step)
+	lines := nestedLines(rng, 100, 0, 20_000)
+	mustSend(t, s, "", 0, lines...)
+	m.add(c.Load(), lines)
+	p, last := s.Pin(), c.Load()/step*step
+	defer p.Close()
+	for i, want := range []int{2, 4, mostSharedScans, mostSharedScans, 1} {
+		sel := item.Selection{Since: last - int64(i%3)*step}
+		if i > 2 {
+			sel.Until, sel.Since = last, last-int64(i-2)*step
+		}
+		if want == 1 {
+			c.Add(int64(crowdedScanLife/time.Second) + 1)
+		}
+		m.checkLargest(t, p, sel)
+		must(0, p.read(func() {
+			if got := len(s.tallies.sharing.scans); got != want {
+				t.Errorf("%d windows left %d shared scans, want %d", 1+i, got, want)
 			}
 		}))
 	}
