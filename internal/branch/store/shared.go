@@ -5,7 +5,6 @@ package store
 // parts under it. Most of a scan's time is the wait for its rows, and those have the second counter too.
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -20,8 +19,8 @@ import (
 const (
 	// A shared scan is kept for sharedScanLife, which is longer than one poll of a dashboard.
 	sharedScanLife = 15 * time.Second
-	// While there are mostSharedScans, of about 1 MB each, other spans make none.
-	mostSharedScans = 6
+	// While there are mostSharedScans, of about 1 MB each, other spans make none. They are then kept only for crowdedScanLife.
+	mostSharedScans, crowdedScanLife = 6, 5 * time.Second
 )
 
 // A sharedScan has what one scan has found in each part of a span. It never changes.
@@ -30,22 +29,6 @@ type sharedScan struct {
 	madeAt   time.Duration
 	// The parts are by their directories. That of "" has the keys that are in none.
 	parts map[string]*scan
-	// byCode has the part of each code, as it was.
-	byCode [256]*scan
-}
-
-// fixedOf returns the fixed amount of a slot that has a code, if that is listed. The scan may be nil.
-// A question's names are mostly among the largest of their directories, in its other counters too.
-func (sc *sharedScan) fixedOf(slot uint32, code uint8) (fixed uint64, found bool) {
-	if sc == nil {
-		return 0, false
-	}
-	listed := sc.byCode[code].above
-	i, found := slices.BinarySearchFunc(listed, slot, func(it slotValue, slot uint32) int { return int(it.slot) - int(slot) })
-	if !found {
-		return 0, false
-	}
-	return listed[i].fixed(), true
 }
 
 // sharing has the shared scans that are kept, and says in which windows more are worth making. It is guarded by Store.mu.
@@ -61,10 +44,13 @@ type demand struct {
 	lastAt  time.Duration
 }
 
-// demand counts one more tally in a span's window.
+// demand counts one more tally in a span's window, and makes room for its scans.
 func (sh *sharing) demand(window spanKey, now time.Duration) *demand {
 	if sh.windows == nil {
 		sh.scans, sh.windows = map[spanKey]*sharedScan{}, map[spanKey]*demand{}
+	}
+	if len(sh.scans)+item.ReadyCounters > mostSharedScans {
+		maps.DeleteFunc(sh.scans, func(_ spanKey, sc *sharedScan) bool { return now-sc.madeAt > crowdedScanLife })
 	}
 	window.counter = 0
 	d := sh.windows[window]
@@ -109,8 +95,8 @@ func (ps *prefixes) readyWide() []*filter {
 // begin makes a tally that has no scan, at a snapshot's position or at another. The caller holds t.mu.
 //
 // It takes the span's shared scan if that has its directory. If there is none, the first wide directory in a window is scanned alone,
-// which costs less, unless another comes meanwhile. One that follows it soon makes the shared scan. So does a tally of all keys, which
-// reads them all anyway.
+// which costs less, unless another comes meanwhile. One that follows it soon makes the shared scan. So does a tally of all keys if
+// that adds little: in a window that has ended, or whose slots the rows know.
 func (t *tally) begin(p *Snapshot) error {
 	if !t.readsBaselines() || t.sieve != nil || t.tree != nil || p.deepSlots(0, t.listed) > p.deepSlots(0, 0) {
 		return t.scan(p)
@@ -120,19 +106,23 @@ func (t *tally) begin(p *Snapshot) error {
 	}
 	ts := &p.store.tallies
 	var asked *demand
+	cheap := t.filter == nil
 	err := p.write(func() {
 		if wide := ts.prefixes.readyWide(); len(wide) > 0 && (t.filter == nil || slices.Contains(wide, t.filter)) {
 			asked = ts.sharing.demand(t.spanKey, p.store.uptime())
 		}
+		cheap = cheap && (t.ended() || p.store.rows.Touched.Knows(t.sinceSeq))
 	})
-	if err != nil || asked == nil {
-		return cmp.Or(err, t.scan(p))
+	if err != nil {
+		return err
+	} else if asked == nil {
+		return t.scan(p)
 	}
 	defer p.takeScanTurn()()
 	if t.takeShared(p) {
 		return nil
 	}
-	if joined := func() bool { return asked.tallies.Load() > 1 }; t.filter != nil && !joined() {
+	if joined := func() bool { return asked.tallies.Load() > 1 }; !cheap && !joined() {
 		if err := t.scanUnless(p, joined); err != nil || t.scanned() {
 			return err
 		}
@@ -223,9 +213,6 @@ func (k spanKey) scanShared(p *Snapshot) error {
 			if i > 0 {
 				shared.parts[d.wide[i-1].prefix] = &parts[i]
 			}
-		}
-		for code, part := range &d.byCode {
-			shared.byCode[code] = &parts[part]
 		}
 		if err := p.write(func() { ts.sharing.scans[all.spanKey] = shared }); err != nil {
 			return err

@@ -95,7 +95,7 @@ func (m *model) checkLargest(t *testing.T, p *Snapshot, sel item.Selection) {
 	var levels item.Histogram
 	var total uint64
 	threshold, largest := table.Histogram().Leaving(20, 0).Ceiling(), map[item.ID]uint64{}
-	for key, value := range m.sums(sel, table.SinceSeq(), p.Seq()) {
+	for key, value := range m.sums(sel, table.SinceSeq(), table.Seq()) {
 		levels[item.LevelOf(value)]++
 		total += value
 		if value > threshold {
@@ -145,42 +145,6 @@ func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 			t.Errorf("%+v is still kept", left)
 		}
 	}))
-}
-
-func TestASharedScanSparesTheBaselineForTheLargestOfAnotherCounter(t *testing.T) {
-	t.Parallel()
-	var reads atomic.Int64
-	s, m, c, _ := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		if calledFrom("spanKey.fetchFew") {
-			reads.Add(1)
-		}
-		return nil
-	})))
-	p, sel := s.Pin(), item.Selection{Since: c.Load() / step * step}
-	defer p.Close()
-	m.checkLargest(t, p, sel)
-	sel.Counter = 1
-	table := must(p.Select(sel))
-	sums := m.sums(sel, table.SinceSeq(), p.Seq())
-	check := func(wanted func(uint64) bool) (n int) {
-		for key, value := range sums {
-			if wanted(value) {
-				n++
-				if got := table.Value(testSecret.ID([]byte(key))); got != value {
-					t.Fatalf("%s has %d, want %d", key, got, value)
-				}
-			}
-		}
-		return n
-	}
-	large := check(func(value uint64) bool { return value > 1<<28 })
-	if large == 0 || reads.Load() > 0 {
-		t.Errorf("%d large keys took %d reads", large, reads.Load())
-	}
-	check(func(value uint64) bool { return value == 2 })
-	if reads.Load() == 0 {
-		t.Error("small keys took no reads")
-	}
 }
 
 // Each poll asks at once about many prefixes of one window, at snapshots from before and after its shared scan. Meanwhile batches
@@ -318,6 +282,54 @@ func interruptedFS() (vfs.FS, func(func())) {
 		}
 		return nil
 	})), func(do func()) { pending.Store(&do) }
+}
+
+func TestTheFirstQuestionAboutALongWindowIsScannedAlone(t *testing.T) {
+	t.Parallel()
+	s, m, c, rng := wideStore(t, vfs.NewMem())
+	since := c.Load() / step * step
+	for range 4 {
+		c.Add(step)
+		lines := nestedLines(rng, 100, 0, 20_000)
+		mustSend(t, s, "", 0, lines...)
+		m.add(c.Load(), lines)
+	}
+	p := s.Pin()
+	defer p.Close()
+	for i, prefix := range []string{"", "/a/"} {
+		m.checkLargest(t, p, item.Selection{Prefix: prefix, Since: since})
+		must(0, p.read(func() {
+			if got := len(s.tallies.sharing.scans); got != 2*i {
+				t.Errorf("%d questions left %d shared scans", 1+i, got)
+			}
+		}))
+	}
+}
+
+func TestTheSharedScansOfEarlierQuestionsMakeRoom(t *testing.T) {
+	t.Parallel()
+	s, m, c, rng := wideStore(t, vfs.NewMem())
+	c.Add(step)
+	lines := nestedLines(rng, 100, 0, 20_000)
+	mustSend(t, s, "", 0, lines...)
+	m.add(c.Load(), lines)
+	p, last := s.Pin(), c.Load()/step*step
+	defer p.Close()
+	for i, want := range []int{2, 4, mostSharedScans, mostSharedScans, 1} {
+		sel := item.Selection{Since: last - int64(i%3)*step}
+		if i > 2 {
+			sel.Until, sel.Since = last, last-int64(i-2)*step
+		}
+		if want == 1 {
+			c.Add(int64(crowdedScanLife/time.Second) + 1)
+		}
+		m.checkLargest(t, p, sel)
+		must(0, p.read(func() {
+			if got := len(s.tallies.sharing.scans); got != want {
+				t.Errorf("%d windows left %d shared scans, want %d", 1+i, got, want)
+			}
+		}))
+	}
 }
 
 func TestALoneScanGivesWayToASharedOneWhenAnotherPanelComes(t *testing.T) {
