@@ -42,3 +42,4 @@
 | [3900](3900-a-first-filter.md) | A first filter: rare bytes, and blocks and steps that need no search. | |
 | [4107](4107-reads-wait-for-memory.md) | Reads wait for memory |  |
 | [4950](4950-an-index-of-words.md) | An index of words for first filters |  |
+| [5050](5050-both-counters-in-one-scan.md) | Both counters in one scan, and less garbage |  |
