@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"maps"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	harmedPart = 50
 	// Evidence that lasts for longestDoubt is believed, since many links can really fail at once.
 	doubtedTime, longestDoubt = 10 * time.Second, 40 * time.Second
+	// The coordinator's losses strike now one link and now another. So an incomplete answer does not wait for one that has lagged on every call for steadyLag.
+	steadyLag = 5 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
 	suspectFor = 2 * time.Minute
 	// It keeps failing if evidence has come for over a second, and the last within recoveryTime.
@@ -112,7 +115,7 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 	if lag < leastGrace || c.Priority > Ordinary || c.Paged {
 		return
 	}
-	c.lagged = true
+	c.lagged, b.pace.laggingSince = true, cmp.Or(b.pace.laggingSince, now)
 	if b.isSuspect(now) {
 		b.blame.believe(now)
 		return
@@ -139,18 +142,22 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 
 // awaitsDoubted reports whether a question's round is to wait on, whatever the evidence against its open calls.
 func (s *Scheduler) awaitsDoubted(now time.Time, r *round) bool {
-	doubted, incomplete := 0, r.job.missing > 0
+	doubted, unsteady, incomplete := 0, 0, r.job.missing > 0
 	var last *branch
 	for _, c := range r.openCalls {
 		switch {
 		case c == nil || c.paused:
 		case s.isDoubted(now, c.branch) && now.Sub(c.sent) < doubtedTime && !s.isSilentSinceTrouble(now, c):
 			doubted, last = doubted+1, c.branch
+			s.noteLag(now, c)
+			if now.Sub(cmp.Or(c.branch.pace.laggingSince, now)) < steadyLag {
+				unsteady++
+			}
 		default:
 			incomplete = true
 		}
 	}
-	if r.job.isUpkeep() || doubted == 0 || incomplete && doubted <= r.asked/expendable {
+	if r.job.isUpkeep() || doubted == 0 || incomplete && unsteady <= r.asked/expendable {
 		return false
 	}
 	r.waitedFor = last

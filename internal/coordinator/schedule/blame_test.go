@@ -89,3 +89,27 @@ func TestBranchesThatAreSilentOnlyWhileTheTroubleLastsAreWaitedFor(t *testing.T)
 		}
 	}
 }
+
+func TestAnIncompleteAnswerStopsDoubtingABranchThatLagsOnEveryCall(t *testing.T) {
+	t.Parallel()
+	for _, steadily := range []bool{true, false} {
+		w := worldWithOneDown(t, 3)
+		w.troubled = wideLinks
+		w.observe()
+		w.run(time.Second)
+		slow, lacking := w.sites[0], 0
+		slow.Slowed, slow.lagging = true, true
+		w.observe()
+		for i := range 8 {
+			slow.delay = 3 * time.Second
+			if !steadily && i%2 == 1 {
+				slow.delay = 0
+			}
+			a, _ := w.await(t, &Question{K: 3})
+			lacking += len(a.Missing) - 1
+		}
+		if steadily && (lacking < 5 || lacking > 7) || !steadily && lacking > 0 {
+			t.Errorf("lagging steadily: %v; %d answers of 8 lack it", steadily, lacking)
+		}
+	}
+}

@@ -319,7 +319,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	} else {
 		r.describe().Answered++
 		if b := j.members[member]; !replied.lagged {
-			b.pace.keptUp = true
+			b.pace.keptUp, b.pace.laggingSince = true, time.Time{}
 			if r.open <= r.among/stragglers && !b.isSuspect(now) {
 				r.answered = now
 			}

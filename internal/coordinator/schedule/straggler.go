@@ -30,6 +30,8 @@ type pace struct {
 	usualTrip float64
 	// keptUp means that it has answered a call without lag. Only then is lag evidence against it.
 	keptUp bool
+	// laggingSince is when it began to lag on every call, or zero.
+	laggingSince time.Time
 	// usualRate is about the highest rate that its slower way has lately had, since its link was tested.
 	usualRate float64
 	// lapsed is when its last lapse began.
