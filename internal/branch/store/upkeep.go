@@ -43,6 +43,7 @@ func (s *Store) upkeepLoop() {
 			wake(s.caughtUp)
 		case <-ticker.C:
 			s.evict()
+			s.yieldRoom()
 			s.watchRoom()
 			wake(s.mover.mergeDue)
 		}
