@@ -71,3 +71,4 @@
 | [4460](4460-a-slowed-link-is-filled.md) | A link that slowed behind a bucket was filled |
 | [4461](4461-a-renewal-delays-a-long-proof-open.md) | A renewal delays a long proof (open) |
 | [4459](4459-stalls-hold-a-rush-up.md) | Stalls made a slow link hold a rush up |
+| [4851](4851-a-successor-took-the-share-for-lag.md) | A successor took a wait for the share as lag |

@@ -48,3 +48,4 @@
 | [3750](3750-memory-is-touched-ahead.md) | Where an answer's time goes, by cause, and why memory is touched ahead | |
 | [4900](4900-what-a-successor-pays-for.md) | What a successor pays for, and why an answer still takes over 100 ms |  |
 | [4801](4801-jobs-wait-for-the-cores-once.md) | Jobs wait for the cores once |  |
+| [4850](4850-rounds-that-waited-for-failing-branches.md) | Rounds that waited for failing branches |  |
