@@ -57,6 +57,7 @@ Three real branches answered 705 questions of `lab bench`, with 300 analysts, no
 ## Costs
 
 - **Memory.** The fleet's tree has 2,700 directories and takes 10.1 MB. A branch that was asked a depth had that already, for two hours. One that never is has it now. Upkeep lets go of it while a question needs a large tree, and during a load.
+  `BenchmarkMemory`, which asks no depth, peaked at **422 MB against 412,** and its load at 404 against 390. That is one run, on a machine so crowded that the load was too slow to be known as one.
 - **Upkeep.** The tree takes 0.2 to 0.6 s after each start, and its sums 0.1 to 0.2. Following 3,000 updates a second took about 1 ms a second, before that loop fetched ahead.
 - **Intake.** New keys cost the same within the noise: 1.8 to 2.2 µs with the tree, and 2.1 to 2.6 without. In `BenchmarkIntake` the sums first cost 8 to 32%, so a flood now drops them.
   In two runs side by side, batches of 500 then cost the same. Batches of 5,000, which come straight after the load, **still cost 8 to 9% more.** Making the tree explains 2 of those, and the rest was not traced.
