@@ -43,3 +43,4 @@
 | [4107](4107-reads-wait-for-memory.md) | Reads wait for memory |  |
 | [4950](4950-an-index-of-words.md) | An index of words for first filters |  |
 | [5050](5050-both-counters-in-one-scan.md) | Both counters in one scan, and less garbage |  |
+| [5000](5000-directories-kept-ready.md) | Directories kept ready |  |
