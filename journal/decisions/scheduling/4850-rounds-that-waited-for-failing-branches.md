@@ -56,6 +56,18 @@ The port that drops is `pps=7000,queue=300`, with 600 branches, four cores and n
 With 1,200 stand-ins on one core, doubt never arose, so there was nothing to gain. Three runs of seed 346482 refused 7 before, 33 with most of A, and 54 with A to C and others' changes. The mean excess was 0.14, 0.14 and 0.12 s.
 An answer took 57, 66 and 81 ms of the core as the machine grew busier. A run with none of these changes refused 55 in between, so we take that for noise, but these runs cannot show it.
 
+One later build, which also [orders the burst](4801-jobs-wait-for-the-cores-once.md), ran with and without these changes. Each row is one run on 1,200 stand-ins that kept time. The full size was not timed.
+
+| Case | These changes | Refused | Median, s | p99, s | Over 2.5 s | Core time an answer, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| the takeover, on one core | without | 0 | 6.3 | 19.2 | 327 | 85 |
+| | with | **4** | 4.6 | 20.2 | 297 | 76 |
+| 1% away, on two | without | 0 | 0.96 | 2.68 | 11 | 139 |
+| | with | 0 | 1.02 | 2.54 | 10 | 141 |
+
+Simulated with 2,400 branches and four cores, that build has a p99 of 2.40 and 2.44 s through the kill on seeds 346482 and 2, where the first had 2.52 and 2.47.
+On full cores it lost none on seed 2, and two on seed 3: a refusal, and an answer on a few regions that lacked a healthy branch which had lagged through a repair.
+
 ## Wrong guesses, and what lost
 
 - *A successor lacks the history of who lags.* Its watches had already made most of the failing branches suspect.
