@@ -1,7 +1,7 @@
 # 5050. Both counters in one scan, and less garbage
 
 On [the whole fleet](../../checks/3703-the-whole-fleet-on-a-new-seed.md) the slowest questions were a dashboard's first panels, since 24 branches of a host compute them at once.
-After [3730](3730-a-cold-dashboard.md) the 39 panels of `BenchmarkColdPoll` took 240 ms of a core. The aim was 130. **They now take about 0.6 of what they did, so 140 to 160 on that scale. That misses the aim.**
+After [3730](3730-a-cold-dashboard.md) the 39 panels of `BenchmarkColdPoll` took 240 ms of a core. The aim was 130. **They now take about 0.6 of what they did, so 140 to 160 on that scale. That misses the aim.** On a seed that we had not tuned on, it was 0.7 to 0.85.
 
 All figures are the processor's time on one thread, at 5 million keys. The machine had a load of 60 to 120, and a median moved by a third between runs. So the builds took turns on one core, an iteration at a time, and we give the best and the median.
 
@@ -32,6 +32,7 @@ Two windows that are asked one after the other need two such fetches and four pa
 | without sparing the baseline for keys that had no traffic | 146 | 159 |
 
 Three other pairs of runs gave 223 against 141, 232 against 151, and for medians 290 against 176, and 332 against 227. The second poll takes 36 to 38 ms, as before.
+Seed 41177 has 29 panels. Its best went from 247 to 212, and its median from 322 to 232. With 400,000 keys those were 120 to 98, and 134 to 102.
 
 - **A shared scan takes both ready counters,** which lie in one cache line.
 - **A lone scan stops in its first half if another panel of its window comes,** and the shared one is made. On a real branch each counter's first directory used to be scanned alone, and then both again. The benchmark asks in turn, and cannot show this.
@@ -55,6 +56,7 @@ The last row is the cost: that scan now takes the second counter too, whether or
 ## The rest of a branch's work
 
 We logged each read of two real branches, as in 3730. The first poll's reads lasted 0.63 s before. With the first of these changes they lasted 0.27 s, but the coordinator's upkeep had just scanned one of the two windows. A later run was void, since the machine was too busy.
+On seed 771203 one dashboard's first poll took 0.19 to 0.21 s of the processor, and 0.6 s on cores that others shared. None of that run's 548 answers was wrong.
 
 - **Outlines have the rank of upkeep.** One takes 0.2 to 0.9 s, so among 2,400 branches some always have one under way. A first question got half of the core there, and should now get nine tenths. That was not timed.
 - **A branch gets ready 1.4 s after a burst of updates,** and not up to 10 s later. A burst can leave the wide directories' tallies behind the log of changes. In one run they were ready again 8 s after the questions had begun, and the first poll had scanned each itself.
@@ -65,6 +67,7 @@ We logged each read of two real branches, as in 3730. The first poll's reads las
 ## Memory
 
 A shared scan has 1.4 MB where it had about 1.2, and no longer maps 2.4 MB while it runs. At most six are kept, as before. Since one question can now leave two, those older than 5 s make room. Shorter heads add about 0.4 MB. Nothing was added to the path of an update.
+With 400 views and 16 windows `BenchmarkMemory` peaked at 418 MB, against 421 at `fd75777d`. Both builds have the ready tree of directories.
 
 ## What lost
 
