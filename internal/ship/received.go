@@ -104,7 +104,7 @@ func (r *reader) receive() (c chunk, err error) {
 	}
 	r.repeatedLines.Add(float64(sorted.Repeats))
 	if sorted.IsRereading {
-		r.at.Reread, r.backlogUntil = new(sorted.Past.Reread), time.Now().Add(sendersPause)
+		r.backlogUntil = time.Now().Add(sendersPause)
 	}
 	if len(c.lines) > 0 {
 		r.backlogUntil = time.Time{}
@@ -125,7 +125,7 @@ func (r *reader) receive() (c chunk, err error) {
 }
 
 func (at position) past() receive.Past {
-	return receive.Past{Runs: *cmp.Or(at.Runs, new(receive.Runs)), Reread: *cmp.Or(at.Reread, new(receive.Runs)), UnknownUntil: at.UnknownUntil}
+	return receive.Past{Runs: *cmp.Or(at.Runs, new(receive.Runs)), Rereads: *cmp.Or(at.Rereads, new(receive.Rereads)), HasUnnoted: at.UnknownUntil > 0}
 }
 
 // lineTimer reads the times of single lines, in any order.
@@ -141,7 +141,7 @@ func (r *reader) lineTimer() receive.TimeOf {
 	}
 }
 
-// checkOffsets notes which lines of the senders' logs have come, and reports whether any before them are awaited.
+// checkOffsets notes which lines of the senders' logs have come, and reports whether any before them are awaited, or the rest of a file that is read again.
 // Those become a gap once the senders have had time to retry, and have sent their backlogs.
 func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) (awaitsLines bool) {
 	now := time.Now()
@@ -152,31 +152,36 @@ func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) 
 	}
 	r.offsetsChecked = now
 	runs, lost := sorted.Past.Runs.With(sorted, timeOfLine, now)
-	if since, found := runs.CountedTwice(sorted); found {
-		r.addGapBetween(max(since-disorder, 0), now.Unix(), forgottenGap)
-	}
+	rereads := sorted.Past.Rereads
+	var unproved []receive.Hole
 	if now.After(r.holesUntil) {
 		var old []receive.Hole
 		runs, old = runs.GiveUp(sendersPause, now)
 		lost = append(lost, old...)
+		rereads, unproved = rereads.GiveUp(sendersPause, now)
 	}
 	if len(runs) > 0 {
 		r.at.Runs = &runs
 	}
-	if len(lost) > 0 {
-		r.addHoleGap(lost)
+	if r.at.Rereads = nil; len(rereads) > 0 {
+		r.at.Rereads = &rereads
 	}
-	return runs.HasHole()
+	r.addHoleGap(lost, holeGap)
+	r.addHoleGap(unproved, forgottenGap)
+	return runs.HasHole() || rereads.HasGuess()
 }
 
-// addHoleGap makes one gap of some holes. A log's lines are only roughly in the order of their times.
-func (r *reader) addHoleGap(holes []receive.Hole) {
+// addHoleGap makes one gap of any holes. A log's lines are only roughly in the order of their times.
+func (r *reader) addHoleGap(holes []receive.Hole, reason string) {
+	if len(holes) == 0 {
+		return
+	}
 	now := time.Now().Unix()
 	since, until := now, int64(0)
 	for _, h := range holes {
 		since, until = min(since, cmp.Or(h.After, r.at.Began)-disorder), max(until, cmp.Or(h.Before, now)+disorder)
 	}
-	r.addGapBetween(since, min(until, now), holeGap)
+	r.addGapBetween(since, min(until, now), reason)
 }
 
 // addGapBetween makes a gap between two Unix times pending.

@@ -248,6 +248,42 @@ func TestARequestThatNeverComesIsAGap(t *testing.T) {
 	}
 }
 
+func TestLinesThatArePassedOverAreAGapUnlessTheirWholeFileComesAgain(t *testing.T) {
+	t.Parallel()
+	for _, isWhole := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w, offset, loggedAt := receivingWorld(t), int64(0), time.Now()
+			file := requestOf(w.lines("/a", 6), 0)
+			for i, record := range file.Records {
+				file.Records[i].Extent = receive.Extent{Log: 1, Offset: offset, Length: int32(len(record.Line))}
+				offset += int64(len(record.Line)) + 1
+			}
+			w.post(file)
+			for n := range uint64(3) { // enough blank lines for the file's sums to be forgotten
+				blanks := &receive.Request{Sum: xxh3.Uint128{Hi: 1, Lo: n}, Records: make([]receive.Record, receive.MostRecords)}
+				for i := range blanks.Records {
+					blanks.Records[i].Sum = xxh3.Uint128{Hi: n<<32 + uint64(i), Lo: 1}
+				}
+				w.post(blanks)
+			}
+			w.post(&receive.Request{Sum: xxh3.Uint128{Hi: 2}, Records: file.Records[:2]})
+			w.restartReceiver()
+			w.must(w.read())
+			if isWhole {
+				w.post(&receive.Request{Sum: xxh3.Uint128{Hi: 3}, Records: file.Records[2:]})
+			}
+			for end := time.Now().Add(2 * sendersPause); time.Now().Before(end); time.Sleep(sendersPause / 4) {
+				w.must(w.read())
+			}
+			if isWhole {
+				w.expectExact()
+			} else {
+				w.expectGapOver("may have been counted before", loggedAt)
+			}
+		})
+	}
+}
+
 func TestAFilesLastLinesThatNeverComeAreAGap(t *testing.T) {
 	if knownbug.Open(t, 4509, "the last lines left no gap") {
 		return

@@ -104,9 +104,10 @@ type position struct {
 	Received receive.Position `json:"received,omitzero"`
 	// Runs say which offsets of the senders' logs have come.
 	Runs *receive.Runs `json:"runs,omitzero"`
-	// Reread and UnknownUntil are as in receive.Past. The latter is 0 until this release has opened the sums.
-	Reread       *receive.Runs `json:"reread,omitzero"`
-	UnknownUntil int64         `json:"unknown_until,omitzero"`
+	// Rereads are the runs that seem to be coming again.
+	Rereads *receive.Rereads `json:"rereads,omitzero"`
+	// UnknownUntil, if positive, is the Unix time up to which an earlier release had lines. It is 0 until this release has opened the sums.
+	UnknownUntil int64 `json:"unknown_until,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
 	// FirstLine is the Unix time at which any other followed log starts, unless that is in an imported file.

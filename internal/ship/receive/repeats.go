@@ -167,7 +167,6 @@ type Sorted struct {
 
 	ofRequests, ofRecords, ofSamples []xxh3.Uint128
 	pieces                           pieces
-	passed                           []passedRun
 	samplesBefore                    uint64
 }
 
@@ -197,10 +196,10 @@ func (m *Memory) Sort(requests []*Request, at Position, past Past, timeOf TimeOf
 		for i, r := range request.Records {
 			request.Records[i].Sum = m.sumOf(r, timeOf)
 		}
-		isOld := rereader.find(request.Records)
+		isOld := rereader.find(request.Records, !isNew)
 		for i, r := range request.Records {
 			if isOld[i] {
-				s.Repeats++
+				s.Repeats, s.IsRereading = s.Repeats+1, true
 				continue
 			}
 			hasSum, lines := r.Sum != xxh3.Uint128{}, &s.New
@@ -226,7 +225,7 @@ func (m *Memory) Sort(requests []*Request, at Position, past Past, timeOf TimeOf
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
-	s.Past, s.passed, s.IsRereading = rereader.Past, rereader.passed, len(rereader.passed) > 0
+	s.Past = rereader.Past
 	if err := errors.Join(m.requests.store(at.Requests, s.ofRequests, m.write), m.records.store(at.Records, s.ofRecords, m.write),
 		m.samples.store(at.Samples, s.ofSamples, m.write)); err != nil {
 		m.Forget(s)

@@ -1,51 +1,77 @@
 package receive
 
 import (
-	"math"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
 
 // A collector that has lost its place in a file reads it again, and the sums of its older lines may be gone.
-// A few are kept for longer: the samples, and the first and last of each run. One such line shows which
-// file its neighbours are from, and that file's run says which of them have come. Those are passed over,
-// and so show the file of the lines next to them in turn.
+// A known line suggests which run its neighbours are from, and those are passed over. That is only a guess, since
+// files share names and offsets. It is proved once the sums of the lines that came again add up to the run's Check.
+// Lines that were passed over with no such proof are a gap.
 
-// mostReread bounds the stretches of lines that are remembered as passed over.
-const mostReread = 64
+// mostRereadParts bounds the parts of a Reread.
+const mostRereadParts = 256
 
 // A Past says which lines of the senders' logs have come.
 type Past struct {
-	Runs Runs
-	// Reread has the lines that were lately passed over.
-	Reread Runs
-	// UnknownUntil, if positive, is the Unix time up to which an earlier release had lines, and noted no runs of them.
-	UnknownUntil int64
+	Runs    Runs
+	Rereads Rereads
+	// HasUnnoted means that an earlier release had lines, and noted no runs of them.
+	HasUnnoted bool
 }
 
-// A rereader finds the lines that have come before, and are no longer among the remembered records.
+// A Reread is a run whose lines seem to be coming again.
+type Reread struct {
+	// Of is that run, as it was when they began to.
+	Of Run `json:"of"`
+	// Parts has the offsets that have come again, and Check adds up those lines' sums.
+	Parts Runs   `json:"parts"`
+	Check uint64 `json:"check"`
+	// Grew is the Unix time at which the last of them came.
+	Grew int64 `json:"grew"`
+	// Guessed, if not zero, spans the times of the lines that were passed over though their sums were unknown.
+	Guessed Hole `json:"guessed,omitzero"`
+}
+
+// Rereads are those that are not yet proved. The methods change no list in place.
+type Rereads []Reread
+
+// HasGuess reports whether some lines that were passed over await their proof.
+func (rereads Rereads) HasGuess() bool {
+	return slices.ContainsFunc(rereads, func(r Reread) bool { return r.Guessed != Hole{} })
+}
+
+// GiveUp removes those that have not grown for some time, and returns the times of the lines that were passed over for them.
+func (rereads Rereads) GiveUp(after time.Duration, now time.Time) (rest Rereads, unproved []Hole) {
+	for _, r := range rereads {
+		if now.Sub(time.Unix(r.Grew, 0)).Abs() < after {
+			rest = append(rest, r)
+		} else if r.Guessed != (Hole{}) {
+			unproved = append(unproved, r.Guessed)
+		}
+	}
+	return rest, unproved
+}
+
+// A rereader finds the lines that seem to have come before, and are no longer among the remembered records.
 type rereader struct {
 	*Memory
 	Past
 	timeOf TimeOf
-	// ends has the sums of each run's first and last line.
-	ends map[uint64]bool
-	at   Position
-	// passed has what it has added to Reread.
-	passed []passedRun
-}
-
-// A passedRun is some lines that were passed over. Those that had come of their file are from the Unix time cameSince on.
-type passedRun struct {
-	Run
-	cameSince int64
+	at     Position
+	// ends has the run of each first and last line, by its sum.
+	ends map[uint64]Run
 }
 
 func (m *Memory) newRereader(at Position, past Past, timeOf TimeOf) *rereader {
-	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]bool{}, at: at}
+	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]Run{}, at: at}
+	rr.Rereads = slices.Clone(past.Rereads)
 	for _, r := range past.Runs {
-		rr.ends[r.Head], rr.ends[r.Tail] = true, true
+		rr.ends[r.Head], rr.ends[r.Tail] = r, r
 	}
 	return rr
 }
@@ -54,133 +80,69 @@ func isSample(sum xxh3.Uint128) bool { return sum.Lo%sampleEvery == 0 }
 
 func (rr *rereader) unixOf(r Record) int64 { return max(rr.timeOf(r.Line).Unix(), 0) }
 
-// find reports for each of a request's records whether to pass over it.
-func (rr *rereader) find(records []Record) (isOld []bool) {
+// A stretch is some records of a request that follow one another in a file.
+type stretch []*candidate
+
+// A candidate is a record that may be part of a Reread. A known one is a repeat whatever becomes of that.
+type candidate struct {
+	*Record
+	isKnown, isTaken bool
+}
+
+// find reports for each of a request's records whether to pass over it. The request may have come before.
+func (rr *rereader) find(records []Record, hasCome bool) (isOld []bool) {
 	isOld = make([]bool, len(records))
 	if rr.at.Records <= rr.records.kept { // none is forgotten
 		return isOld
 	}
-	logs := map[uint64][]int{}
-	for i, r := range records {
-		if r.Extent != (Extent{}) {
-			logs[r.Extent.Log] = append(logs[r.Extent.Log], i)
+	all, logs := make([]candidate, len(records)), map[uint64]stretch{}
+	for i := range records {
+		if r := &records[i]; r.Extent != (Extent{}) {
+			all[i] = candidate{Record: r, isKnown: hasCome}
+			logs[r.Extent.Log] = append(logs[r.Extent.Log], &all[i])
 		}
 	}
 	for _, rest := range logs {
 		for len(rest) > 0 {
 			n := 1
-			for n < len(rest) && runOf(records[rest[n-1]]).precedes(runOf(records[rest[n]])) {
+			for n < len(rest) && runOf(*rest[n-1].Record).precedes(runOf(*rest[n].Record)) {
 				n++
 			}
-			rr.findIn(records, rest[:n], isOld)
+			rr.findIn(rest[:n])
 			rest = rest[n:]
 		}
+	}
+	for i, c := range all {
+		isOld[i] = c.isTaken && !c.isKnown
 	}
 	return isOld
 }
 
-// findIn is find for the records at some indexes, which follow one another in a file.
-func (rr *rereader) findIn(records []Record, stretch []int, isOld []bool) {
-	for n, i := range stretch {
-		r := records[i]
-		showsFile := isSample(r.Sum) && rr.samples.has[r.Sum] || rr.ends[r.Sum.Lo] ||
-			(n == 0 || n == len(stretch)-1) && rr.Reread.touch(runOf(r)) || n == 0 && rr.isTooOldToShow(r)
-		if showsFile && !rr.findAround(records, stretch, n, isOld) {
-			return
+// findIn adds the records of a stretch to the Rereads of their runs, by the surer signs first.
+func (rr *rereader) findIn(s stretch) {
+	for n, c := range s {
+		if run, isEnd := rr.ends[c.Sum.Lo]; isEnd && !c.isTaken {
+			rr.takeIfOne(s, Runs{run}, c)
+		} else if !c.isTaken && (n == 0 || n == len(s)-1) {
+			rr.takeIfOne(s, rr.Rereads.touching(*c.Record), c)
+		}
+	}
+	for n, c := range s {
+		isFirstAndOld := n == 0 && (c.isKnown || rr.records.has[c.Sum] || rr.isTooOldToShow(*c.Record))
+		if !c.isTaken && (isFirstAndOld || isSample(c.Sum) && rr.samples.has[c.Sum]) {
+			rr.takeIfOne(s, rr.Runs.around(*c.Record, rr.unixOf(*c.Record)), c)
 		}
 	}
 }
 
-// hasLostSamples reports whether a run may have lines whose samples are gone too.
-func (rr *rereader) hasLostSamples(run Run) bool {
-	return run.Log != 0 && rr.at.Samples > run.Samples+rr.samples.kept
-}
-
-// isTooOldToShow reports whether a record lies well within a run that has lost samples, and neither starts nor continues a file.
-// If it is from another file of that name after all, that file's next lines follow a hole.
-func (rr *rereader) isTooOldToShow(r Record) bool {
-	if r.Extent.Offset == 0 || !slices.ContainsFunc(rr.Runs, rr.hasLostSamples) || rr.Runs.touch(runOf(r)) {
-		return false
-	}
-	came, found := rr.runWith(r)
-	return found && rr.hasLostSamples(came) && rr.unixOf(r) < came.Last-disorder
-}
-
-// findAround passes over a record whose file is known, with its neighbours in the same run. It is false if they do not fit that run.
-func (rr *rereader) findAround(records []Record, stretch []int, n int, isOld []bool) bool {
-	if isOld[stretch[n]] {
-		return true
-	}
-	came, found := rr.runWith(records[stretch[n]])
-	if !found || came.Log == 0 && rr.records.has[records[stretch[n]].Sum] {
-		return true
-	}
-	isWithin := func(n int) bool {
-		r := records[stretch[n]]
-		if came.Log == 0 { // any line after a remembered one would be remembered too, if it had come
-			return !isOld[stretch[n]] && !rr.records.has[r.Sum] && !rr.ends[r.Sum.Lo] && rr.unixOf(r) <= came.Last
+// touching returns the runs that have a record's offset, just before or after a part that has come again.
+func (rereads Rereads) touching(r Record) (runs Runs) {
+	for _, reread := range rereads {
+		if reread.Of.has(r) && reread.Parts.touch(runOf(r)) {
+			runs = append(runs, reread.Of)
 		}
-		return !isOld[stretch[n]] && came.From <= r.Extent.Offset && r.Extent.Offset < came.To
 	}
-	from, to := n, n+1
-	for from > 0 && isWithin(from-1) {
-		from--
-	}
-	for to < len(stretch) && isWithin(to) {
-		to++
-	}
-	// The lines before a run may have come to an earlier release.
-	return rr.passOver(records, stretch[from:to], came, isOld) && (from == 0 || rr.findAround(records, stretch, from-1, isOld))
-}
-
-// runWith returns the one run that may have a record. That of an earlier release has only a Last.
-func (rr *rereader) runWith(r Record) (_ Run, found bool) {
-	at, offset := rr.unixOf(r), r.Extent.Offset
-	if at == 0 {
-		return Run{}, false
-	}
-	runs := slices.DeleteFunc(slices.Clone(rr.Runs), func(run Run) bool {
-		return run.Log != r.Extent.Log || offset < run.From || offset >= run.To || !run.spans(at)
-	})
-	if len(runs) > 1 {
-		runs = slices.DeleteFunc(runs, func(run Run) bool { return at < run.First || at > run.Last })
-	} else if len(runs) == 0 && at <= rr.UnknownUntil && !slices.ContainsFunc(rr.Runs, func(run Run) bool { return run.spans(at) && run.fits(runOf(r)) }) {
-		return Run{Last: rr.UnknownUntil}, true
-	}
-	if len(runs) != 1 {
-		return Run{}, false
-	}
-	return runs[0], true
-}
-
-// spans reports whether one of a run's lines may be from a Unix time, which is 0 for a line with none.
-func (r Run) spans(at int64) bool { return at == 0 || r.First-disorder <= at && at <= r.Last+disorder }
-
-// passOver marks a stretch of records, unless their times or a sample that never came show that they are not all in a run.
-func (rr *rereader) passOver(records []Record, stretch []int, came Run, isOld []bool) bool {
-	first, last := records[stretch[0]], records[stretch[len(stretch)-1]]
-	passed := runOf(first).join(runOf(last))
-	passed.First, passed.Last = rr.unixOf(first), rr.unixOf(last)
-	neverCame := func(i int) bool { return isSample(records[i].Sum) && !rr.samples.has[records[i].Sum] }
-	if !came.spans(passed.First) || !came.spans(passed.Last) || !rr.hasLostSamples(came) && slices.ContainsFunc(stretch, neverCame) {
-		return false
-	}
-	for _, i := range stretch {
-		isOld[i] = true
-	}
-	if !slices.ContainsFunc(stretch, func(i int) bool { return !rr.records.has[records[i].Sum] }) {
-		return true // it is a plain retry
-	}
-	rr.passed = append(rr.passed, passedRun{passed, came.First})
-	reread := slices.Clone(rr.Reread)
-	if before, found := reread.take(passed.Log, func(r Run) bool { return r.leadsTo(passed) }); found {
-		passed = before.join(passed)
-	}
-	if after, found := reread.take(passed.Log, passed.leadsTo); found {
-		passed = passed.join(after)
-	}
-	rr.Reread = append(reread[max(len(reread)+1-mostReread, 0):], passed)
-	return true
+	return runs
 }
 
 // touch reports whether a run lies just before or after one of its own log.
@@ -188,18 +150,85 @@ func (runs Runs) touch(other Run) bool {
 	return slices.ContainsFunc(runs, func(r Run) bool { return r.Log == other.Log && (r.precedes(other) || other.precedes(r)) })
 }
 
-// CountedTwice returns the Unix time of the first line that has counted again, since it came before a neighbour had shown its file.
-// It looks only beside the lines that some requests have had passed over. A run that awaits the lines before it is a gap anyway.
-func (runs Runs) CountedTwice(s Sorted) (since int64, found bool) {
-	since = math.MaxInt64
-	for _, passed := range s.passed {
-		for _, r := range runs {
-			isBefore := r.leadsTo(passed.Run) && passed.cameSince-disorder <= r.First && r.Last <= passed.First+disorder
-			isAfter := passed.leadsTo(r) && r.Last < s.Past.UnknownUntil-disorder
-			if r.Log == passed.Log && (isBefore || isAfter) {
-				since, found = min(since, r.First), true
-			}
+// has reports whether a run has a record's log and offset.
+func (r Run) has(record Record) bool {
+	return r.Log == record.Extent.Log && r.From <= record.Extent.Offset && record.Extent.Offset < r.To
+}
+
+// around returns the runs that have a record's offset, and roughly its Unix time.
+func (runs Runs) around(r Record, at int64) Runs {
+	return slices.DeleteFunc(slices.Clone(runs), func(run Run) bool { return !run.has(r) || at < run.First-disorder || at > run.Last+disorder })
+}
+
+// hasLostSamples reports whether a run may have lines whose samples are gone too.
+func (rr *rereader) hasLostSamples(run Run) bool { return rr.at.Samples > run.Samples+rr.samples.kept }
+
+// isTooOldToShow reports whether a record lies well within a run that has lost samples, and neither starts nor continues a file.
+func (rr *rereader) isTooOldToShow(r Record) bool {
+	if r.Extent.Offset == 0 || !slices.ContainsFunc(rr.Runs, rr.hasLostSamples) || rr.Runs.touch(runOf(r)) {
+		return false
+	}
+	at := rr.unixOf(r)
+	return slices.ContainsFunc(rr.Runs.around(r, at), func(run Run) bool { return rr.hasLostSamples(run) && at < run.Last-disorder })
+}
+
+// takeIfOne calls take if just one of some runs fits a record's time. A line with no time may be in any file.
+func (rr *rereader) takeIfOne(s stretch, runs Runs, c *candidate) {
+	if len(runs) == 0 {
+		return
+	}
+	at := rr.unixOf(*c.Record)
+	if len(runs) > 1 {
+		runs = slices.DeleteFunc(runs, func(run Run) bool { return at < run.First || at > run.Last })
+	}
+	if len(runs) == 1 && at != 0 {
+		rr.take(s, runs[0])
+	}
+}
+
+// take adds to a run's Reread the records of a stretch that have its offsets, and removes the Reread if that proves it.
+func (rr *rereader) take(s stretch, run Run) {
+	reread := Reread{Of: run}
+	if i := slices.IndexFunc(rr.Rereads, func(r Reread) bool { return r.Of.Head == run.Head && r.Of.First == run.First }); i >= 0 {
+		reread = rr.Rereads[i]
+		rr.Rereads = slices.Delete(rr.Rereads, i, i+1)
+	}
+	reread.Parts = slices.Clone(reread.Parts)
+	for _, c := range s {
+		if c.isTaken || !reread.Of.has(*c.Record) {
+			continue
+		}
+		c.isTaken, c.isKnown = true, c.isKnown || rr.records.has[c.Sum]
+		isInParts := slices.ContainsFunc(reread.Parts, func(part Run) bool { return part.has(*c.Record) })
+		if c.isKnown && isInParts {
+			continue // it is a retry
+		}
+		reread.Check, reread.Grew = reread.Check+c.Sum.Lo, time.Now().Unix()
+		if !c.isKnown {
+			reread.guess(rr.unixOf(*c.Record))
+		}
+		if !isInParts {
+			reread.addPart(runOf(*c.Record))
 		}
 	}
-	return since, found
+	if reread.Check != reread.Of.Check {
+		rr.Rereads = append(rr.Rereads, reread)
+	}
+}
+
+// guess notes a line that is passed over, by its Unix time or 0. The run's own time is in doubt too,
+// since any of its lines that came again before their neighbours may have counted twice.
+func (r *Reread) guess(at int64) {
+	g := cmp.Or(r.Guessed, Hole{r.Of.First, max(r.Of.Last, 1)})
+	r.Guessed = Hole{min(g.After, cmp.Or(at, g.After)), max(g.Before, at)}
+}
+
+func (r *Reread) addPart(part Run) {
+	if before, found := r.Parts.take(part.Log, func(p Run) bool { return p.precedes(part) }); found {
+		part = before.join(part)
+	}
+	if after, found := r.Parts.take(part.Log, part.precedes); found {
+		part = part.join(after)
+	}
+	r.Parts = append(r.Parts[max(len(r.Parts)+1-mostRereadParts, 0):], part)
 }

@@ -44,66 +44,124 @@ func (r *smallReceiver) take(requests [][]Record) {
 		r.Keep(s, &r.at)
 		r.past = s.Past
 		r.past.Runs, _ = s.Past.Runs.With(s, timeOfTestLine, time.Now())
-		_, isDoubled := r.past.Runs.CountedTwice(s)
-		r.hasGap = r.hasGap || s.HasForgotten || isDoubled
+		r.hasGap = r.hasGap || s.HasForgotten
 		for line := range bytes.Lines(s.New) {
 			r.counts[string(line)]++
 		}
 	}
 }
 
+// check requires each line to count once, unless there is a gap and one is allowed.
+func (r *smallReceiver) check(t *testing.T, seed uint64, mayHaveGap bool, files ...[]Record) {
+	t.Helper()
+	if r.hasGap || r.past.Runs.HasHole() || r.past.Rereads.HasGuess() {
+		if !mayHaveGap {
+			t.Errorf("seed %d: it has a gap", seed)
+		}
+		return
+	}
+	for _, record := range slices.Concat(files...) {
+		if n := r.counts[string(record.Line)+"\n"]; n != 1 {
+			t.Errorf("seed %d: with no gap, %.20s counts %d times", seed, record.Line, n)
+			return
+		}
+	}
+}
+
+// A fileMaker makes files that all have one name. Some lines are ten minutes late, as those of long downloads.
+type fileMaker struct {
+	*rand.Rand
+	at int64
+	// isEven gives all lines one length, and so all files the same offsets.
+	isEven, hasLateLines bool
+}
+
+// file makes lines over some seconds.
+func (m *fileMaker) file(lines int, seconds int64) (records []Record) {
+	offset, name := int64(0), m.Uint32()
+	for n := range int64(lines) {
+		at, length := m.at+n*seconds/int64(lines), 100
+		if m.hasLateLines && m.IntN(10) == 0 {
+			at -= 600
+		}
+		if !m.isEven {
+			length += m.IntN(100)
+		}
+		line := fmt.Appendf(nil, "%d %d %d %s", at, offset, name, strings.Repeat("x", length))[:length]
+		records = append(records, Record{Line: line, Sum: xxh3.Hash128(line), Extent: extentOf(1, offset, line)})
+		offset += int64(len(line)) + 1
+	}
+	m.at += seconds
+	return records
+}
+
+func inRequests(records []Record, size int) [][]Record {
+	return slices.Collect(slices.Chunk(records, size))
+}
+
 // A collector sends a file, perhaps without its last lines, and then the next. Later it reads the first again.
 func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
-	for seed := range uint64(tier.Size(16, 96)) {
-		random, at := rand.New(rand.NewPCG(seed, 0)), int64(100_000)
-		newFile := func(lines int) (records []Record) {
-			offset := int64(0)
-			for range lines {
-				at += random.Int64N(3)
-				line := fmt.Appendf(nil, "%d %d %s", at, offset, strings.Repeat("x", 60+random.IntN(100)))
-				records = append(records, Record{Line: line, Sum: xxh3.Hash128(line), Extent: extentOf(1, offset, line)})
-				offset += int64(len(line)) + 1
-			}
-			return records
-		}
-		inRequests := func(records []Record, size int) [][]Record { return slices.Collect(slices.Chunk(records, size)) }
+	for seed := range uint64(tier.Size(32, 192)) {
 		isShuffled, isUpgraded, isSmall := seed&1 != 0, seed&2 != 0, seed&4 != 0
-		first, second := newFile(5000+random.IntN(3000)), newFile(1+random.IntN(4000))
+		m := &fileMaker{Rand: rand.New(rand.NewPCG(seed, 0)), at: 100_000, hasLateLines: seed&16 != 0}
+		first, second := m.file(5000+m.IntN(3000), 6000), m.file(1+m.IntN(9000), 6000)
 		samples := uint64(1000)
 		if !isUpgraded && seed&8 != 0 {
 			samples = 3 // so the first file's are gone too
 		}
-		r, sent := newSmallReceiver(t, samples), slices.Concat(first, second)
-		upgradedAt := 4000 + random.IntN(len(sent)-4000)
-		if !isUpgraded || upgradedAt < len(first)-100 {
-			sent = slices.Delete(sent, len(first)-random.IntN(100), len(first))
-			upgradedAt = min(upgradedAt, len(sent))
-		}
-		r.take(inRequests(sent[:upgradedAt], 700))
+		r, came := newSmallReceiver(t, samples), len(first)-[]int{0, 1, m.IntN(100)}[m.IntN(3)]
+		r.take(inRequests(first[:4000], 700))
 		if isUpgraded {
-			r.past = Past{UnknownUntil: timeOfTestLine(sent[upgradedAt-1].Line).Unix()}
+			r.past = Past{HasUnnoted: true}
 		}
-		r.take(inRequests(sent[upgradedAt:], 700))
+		r.take(slices.Concat(inRequests(first[4000:came], 700), inRequests(second, 700)))
 
-		again := inRequests(first, 4000)
+		size := 4000
 		if isSmall {
-			again = inRequests(first, 50+random.IntN(400))
+			size = 50 + m.IntN(400)
+		}
+		again := inRequests(first, size)
+		if m.IntN(2) == 0 && !isShuffled {
+			again = slices.Concat(inRequests(first[:came], size), inRequests(first[came:], size))
 		}
 		if isShuffled {
-			random.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
+			m.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
 		}
 		r.take(again)
-		if r.hasGap || r.past.Runs.HasHole() {
-			// The forgotten lines of a request may have none that shows their file.
-			if !(isSmall && (isShuffled || isUpgraded) || isShuffled && isUpgraded) {
-				t.Errorf("seed %d: it has a gap", seed)
-			}
-			continue
+		// An earlier release noted no runs, and a request that comes before its neighbours may have no line that shows its file.
+		r.check(t, seed, isUpgraded || isShuffled && (isSmall || m.hasLateLines), first, second)
+	}
+}
+
+// A quiet log and a busy one have one name. The quiet one is read again, and both go on.
+func TestNewLinesArePassedOverOnlyWithAGap(t *testing.T) {
+	for seed := range uint64(tier.Size(32, 400)) {
+		m := &fileMaker{Rand: rand.New(rand.NewPCG(seed, 0)), at: 100_000, isEven: seed&1 != 0, hasLateLines: seed&2 != 0}
+		quiet := m.file(60+m.IntN(600), 600)
+		m.at -= m.Int64N(600)
+		busy, r := m.file(5000, 600), newSmallReceiver(t, 1000)
+		// If the logs take turns, a run may get lines of both.
+		came, size, takeTurns := len(quiet)-30, 2+m.IntN(20), seed&4 != 0
+		turns := 0
+		for ; takeTurns && turns+size < came; turns += size {
+			r.take([][]Record{quiet[turns : turns+size], busy[turns : turns+size]})
 		}
-		for _, record := range slices.Concat(first, second) {
-			if n := r.counts[string(record.Line)+"\n"]; n != 1 {
-				t.Fatalf("seed %d: with no gap, %.20s counts %d times", seed, record.Line, n)
-			}
-		}
+		r.take(slices.Concat(inRequests(quiet[turns:came], size), inRequests(busy[turns:4900], 700)))
+		r.take(slices.Concat(inRequests(quiet[:came], 2+m.IntN(700)), inRequests(quiet[came:], 3), inRequests(busy[4900:], 5)))
+		r.check(t, seed, takeTurns, quiet, busy)
+	}
+}
+
+// The next file has the offsets and times of one that is read again in part, so its lines may be taken for that one's.
+func TestAGuessThatIsNotProvedBecomesAGap(t *testing.T) {
+	m := &fileMaker{Rand: rand.New(rand.NewPCG(1, 0)), at: 100_000, isEven: true}
+	first, next, r := m.file(3000, 10), m.file(20, 10), newSmallReceiver(t, 1000)
+	r.take([][]Record{first, next[:10], first[:10], next[10:]})
+	if rest, unproved := r.past.Rereads.GiveUp(time.Minute, time.Now()); len(unproved) > 0 || !rest.HasGuess() {
+		t.Errorf("it does not wait for the rest of the file: %v", unproved)
+	}
+	rest, unproved := r.past.Rereads.GiveUp(time.Minute, time.Now().Add(time.Hour))
+	if want := []Hole{{100_000, 100_019}}; len(rest) > 0 || !slices.Equal(unproved, want) {
+		t.Errorf("it has the gaps %v, not %v", unproved, want)
 	}
 }

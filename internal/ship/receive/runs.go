@@ -32,6 +32,8 @@ type Run struct {
 	// Head and Tail are parts of their sums, or 0.
 	Head uint64 `json:"head,omitzero"`
 	Tail uint64 `json:"tail,omitzero"`
+	// Check adds up that part of all its lines' sums.
+	Check uint64 `json:"check,omitzero"`
 	// Samples is how many the outbox had stored before any of its lines.
 	Samples uint64 `json:"samples,omitzero"`
 	// InBytes means that two of the log's lines have fitted exactly, so its offsets count the bytes of the text that is sent.
@@ -45,19 +47,25 @@ type Run struct {
 // runOf returns that of one record, with no times.
 func runOf(r Record) Run {
 	e := r.Extent
-	return Run{Log: e.Log, From: e.Offset, To: e.Offset + int64(e.Length-e.Doubtful), Slack: int64(e.Doubtful) + blankBytes, Head: r.Sum.Lo, Tail: r.Sum.Lo}
+	return Run{
+		Log: e.Log, From: e.Offset, To: e.Offset + int64(e.Length-e.Doubtful), Slack: int64(e.Doubtful) + blankBytes,
+		Head: r.Sum.Lo, Tail: r.Sum.Lo, Check: r.Sum.Lo,
+	}
 }
 
-// leadsTo is precedes for runs with times. One that is much older, and fits only loosely, is another file's.
+// latest returns the later of a run's two times. Either line may be much older than its neighbours, as that of a long download.
+func (r Run) latest() int64 { return max(r.First, r.Last) }
+
+// leadsTo is precedes for runs with times. One that is much older than all of this, and fits only loosely, is another file's.
 func (r Run) leadsTo(next Run) bool {
-	return r.precedes(next) && (r.fits(next) || next.First == 0 || next.First >= r.Last-disorder)
+	return r.precedes(next) && (r.fits(next) || next.First == 0 || next.latest() >= r.First-disorder)
 }
 
 func (r Run) precedes(next Run) bool { return r.To <= next.From && next.From <= r.To+r.Slack }
 
 // isEarlierThan reports whether a run is before another in their file, or is of an earlier file.
 func (r Run) isEarlierThan(other Run) bool {
-	return r.First != 0 && (r.To <= other.From && r.First <= other.First || r.First < other.First-disorder)
+	return r.First != 0 && (r.To <= other.From && r.First <= other.First && r.Last <= other.latest() || r.latest() < other.First-disorder)
 }
 
 // join returns a run together with the next.
@@ -65,7 +73,7 @@ func (r Run) join(next Run) Run {
 	next.InBytes = r.InBytes || next.InBytes
 	next.From, next.First, next.Head = r.From, cmp.Or(r.First, next.First), r.Head
 	next.Last, next.Samples = cmp.Or(next.Last, r.Last), min(r.Samples, next.Samples)
-	next.HoleSince, next.IsFirst = r.HoleSince, r.IsFirst
+	next.HoleSince, next.IsFirst, next.Check = r.HoleSince, r.IsFirst, r.Check+next.Check
 	return next
 }
 
@@ -132,11 +140,12 @@ func (runs Runs) With(s Sorted, timeOf TimeOf, now time.Time) (_ Runs, lost []Ho
 		isOfLog := func(r Run) bool { return r.Log == next.Log }
 		// A collector may have been told to start at the end of its log. Earlier lines show that it started before those.
 		isFirst := !slices.ContainsFunc(runs, isOfLog)
-		if first := slices.IndexFunc(runs, func(r Run) bool { return r.IsFirst && isOfLog(r) }); first >= 0 && next.isEarlierThan(runs[first]) {
+		first := slices.IndexFunc(runs, func(r Run) bool { return r.IsFirst && isOfLog(r) })
+		if first >= 0 && next.isEarlierThan(runs[first]) && !slices.ContainsFunc(runs, func(r Run) bool { return r.leadsTo(next) }) {
 			runs[first].IsFirst, runs[first].HoleSince, isFirst = false, now.Unix(), next.precedes(runs[first])
 		}
 		if next.From > 0 && isFirst {
-			next.IsFirst = s.Past.UnknownUntil <= 0
+			next.IsFirst = !s.Past.HasUnnoted
 		} else if next.From > 0 {
 			next.HoleSince = now.Unix()
 		}
@@ -145,7 +154,7 @@ func (runs Runs) With(s Sorted, timeOf TimeOf, now time.Time) (_ Runs, lost []Ho
 			next = before.join(next)
 		} else if !next.InBytes {
 			runs, next.HoleSince = slices.DeleteFunc(runs, isOfLog), 0
-			next.IsFirst = next.From > 0 && s.Past.UnknownUntil <= 0
+			next.IsFirst = next.From > 0 && !s.Past.HasUnnoted
 		}
 		// A run that awaits nothing may be an earlier file's, so it is never joined. The lines just before it await nothing either.
 		if after, found := runs.take(next.Log, func(r Run) bool { return r.HoleSince != 0 && next.leadsTo(r) }); found {

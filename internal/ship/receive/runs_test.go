@@ -141,3 +141,31 @@ func TestAHoleBeforeTheFirstRecordToArriveIsFound(t *testing.T) {
 		}
 	}
 }
+
+// A collector starts at its log's end. Any one later line is minutes older than the others, as that of a long download.
+func TestALateLineIsNoHole(t *testing.T) {
+	for _, c := range []struct {
+		size, step int64 // the lines of a request, and the bytes of a line with any trimmed blank
+		order      string
+	}{{1, 100, "0123"}, {3, 100, "0123"}, {3, 101, "0123"}, {3, 100, "0213"}} {
+		for late := c.size; late < 4*c.size; late++ {
+			var requests [][]Record
+			for _, request := range c.order {
+				var records []Record
+				for i := range c.size {
+					n := int64(request-'0')*c.size + i
+					at := 2000 + n
+					if n == late {
+						at -= 600
+					}
+					line := []byte(fmt.Sprint(at, " ", strings.Repeat("x", 94)))
+					records = append(records, Record{Line: line, Extent: extentOf(1, 5000+c.step*n, line)})
+				}
+				requests = append(requests, records)
+			}
+			if len(holesAfter(requests)) > 0 {
+				t.Errorf("%v: line %d is late, and it has a hole", c, late)
+			}
+		}
+	}
+}

@@ -12,4 +12,4 @@
 
 **Cost.** The Collector opens each file anew at each poll.
 
-**An upgrade step.** A Collector that changes from the earlier example has forgotten `access.log.1`, and sends it again. With two days of 250,000 lines that was beyond the remembered sums, and a gap. [Bug 5100](5100-a-file-read-again-was-a-gap.md) mended that.
+**An upgrade step.** A Collector that changes from the earlier example has forgotten `access.log.1`, and sends it again. With two days of 250,000 lines that was beyond the remembered sums, and a gap. So compress that file first. [Bug 5100](5100-a-file-read-again-was-a-gap.md) mended this for files that came to this release.

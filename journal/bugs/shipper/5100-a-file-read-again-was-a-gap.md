@@ -1,6 +1,6 @@
 # Bug 5100: a file that a collector read again was a gap
 
-**Found by** a model testing an upgrade, in [bug 4553](4553-collector-mixed-two-files.md).
+**Found by** a model testing an upgrade, in [bug 4553](4553-collector-mixed-two-files.md). [Bug 5300](5300-new-lines-were-passed-over-as-old.md) then added a proof, and took out the part for earlier releases.
 
 **How it showed.** The Collector changed to the new example, and sent `access.log.1` again. With two days of 250,000 lines, some hundreds counted twice, and that time was a gap.
 
