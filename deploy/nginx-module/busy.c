@@ -6,7 +6,7 @@
 
 #include "treetop.h"
 
-/* A slot is cleared at most once in this time, so that most requests of a busy worker cost no write. */
+/* A slot is cleared at most once in this time, so a busy worker seldom writes it. */
 #define CLEAR_MSEC 100
 
 #define RENEW_MSEC 1000
