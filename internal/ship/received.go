@@ -163,7 +163,8 @@ func (r *reader) checkOffsets(sorted receive.Sorted, timeOfLine receive.TimeOf) 
 	if len(runs) > 0 {
 		r.at.Runs = &runs
 	}
-	if r.at.Rereads = nil; len(rereads) > 0 {
+	r.at.Rereads = nil
+	if len(rereads) > 0 {
 		r.at.Rereads = &rereads
 	}
 	r.addHoleGap(lost, holeGap)
