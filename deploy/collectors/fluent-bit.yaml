@@ -11,7 +11,7 @@ pipeline:
   inputs:
     - name: tail
       # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
-      # If that file has been imported, gzip it before you first use this list. Otherwise its time is a gap.
+      # If that file has been imported or sent already, gzip it before you first use this list. Otherwise its time can be a gap.
       path: /var/log/nginx/access.log,/var/log/nginx/access.log.1
       # It reads a rotated file again after so many seconds, and after a restart. Its lines count once, but are a gap if it is stopped meanwhile.
       rotate_wait: 2764800

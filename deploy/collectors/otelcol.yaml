@@ -10,7 +10,7 @@ extensions:
 receivers:
   file_log:
     # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
-    # If that file has been imported, gzip it before you first use this list. Otherwise its time is a gap.
+    # If that file has been imported or sent already, gzip it before you first use this list. Otherwise its time can be a gap.
     include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
     # It reads one file at a time, the rotated one first, so that lines come in order.
     max_concurrent_files: 2

@@ -5,7 +5,7 @@ sources:
   access_log:
     type: file
     # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
-    # If that file has been imported, gzip it before you first use this list. Otherwise its time is a gap.
+    # If that file has been imported or sent already, gzip it before you first use this list. Otherwise its time can be a gap.
     include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
     oldest_first: true
     max_line_bytes: 1048576
