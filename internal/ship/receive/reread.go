@@ -133,6 +133,23 @@ func (rr *rereader) findIn(s stretch) {
 			rr.takeIfOne(s, rr.Runs.around(*c.Record, rr.unixOf(*c.Record)), c)
 		}
 	}
+	rr.takeIfOne(s, rr.rereadAround(s), s[0])
+}
+
+// rereadAround returns the runs that are being read again, and have the offset and times of a stretch that shows no file.
+// Such a stretch is too short to have a sample, and neither starts nor continues a file.
+func (rr *rereader) rereadAround(s stretch) (runs Runs) {
+	first, showsFile := *s[0].Record, func(c *candidate) bool { return c.isTaken || isSample(c.Sum) }
+	if !rr.Rereads.HasGuess() || first.Extent.Offset == 0 || slices.ContainsFunc(s, showsFile) || rr.Runs.touch(runOf(first)) {
+		return nil
+	}
+	from, to := rr.unixOf(first), rr.unixOf(*s[len(s)-1].Record)
+	for _, r := range rr.Rereads {
+		if r.Guessed != (Hole{}) && r.Of.has(first) && r.Of.First <= min(from, to) && max(from, to) <= r.Of.Last {
+			runs = append(runs, r.Of)
+		}
+	}
+	return runs
 }
 
 // touching returns the runs that have a record's offset, just before or after a part that has come again.

@@ -101,7 +101,7 @@ func inRequests(records []Record, size int) [][]Record {
 
 // A collector sends a file, perhaps without its last lines, and then the next. Later it reads the first again.
 func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
-	for seed := range uint64(tier.Size(32, 192)) {
+	for seed := range uint64(tier.Size(48, 192)) {
 		isShuffled, isUpgraded, isSmall := seed&1 != 0, seed&2 != 0, seed&4 != 0
 		m := &fileMaker{Rand: rand.New(rand.NewPCG(seed, 0)), at: 100_000, hasLateLines: seed&16 != 0}
 		first, second := m.file(5000+m.IntN(3000), 6000), m.file(1+m.IntN(9000), 6000)
@@ -127,9 +127,13 @@ func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
 		if isShuffled {
 			m.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
 		}
+		if seed&32 == 0 { // the file's start comes first
+			i := slices.IndexFunc(again, func(request []Record) bool { return request[0].Extent.Offset == 0 })
+			again[0], again[i] = again[i], again[0]
+		}
 		r.take(again)
-		// An earlier release noted no runs, and a request that comes before its neighbours may have no line that shows its file.
-		r.check(t, seed, isUpgraded || isShuffled && (isSmall || m.hasLateLines), first, second)
+		// An earlier release noted no runs, and the first request, or one with a late line, may not show its file.
+		r.check(t, seed, isUpgraded || isShuffled && (isSmall && seed&32 != 0 || m.hasLateLines), first, second)
 	}
 }
 
