@@ -52,7 +52,7 @@ func (a *asker) reportReadyTree() {
 	a.evict()
 	p := a.Pin()
 	defer p.Close()
-	tree, sums := processorTime(func() { _ = p.makeReadyTree() }), processorTime(a.warmSums)
+	tree, sums := processorTime(func() { _ = a.makeReadyTree() }), processorTime(a.warmSums)
 	must(0, p.read(func() {
 		if tr := a.tallies.ready.held; tr != nil {
 			report("the ready tree", "%d directories, %.1f MB: %.0f ms, and %.0f for its sums", len(tr.ids), float64(tr.bytes())/1e6, millis(tree), millis(sums))

@@ -25,6 +25,8 @@ const (
 	extentLife = 6 * time.Hour
 	// everyLevel is deeper than any key.
 	everyLevel = math.MaxUint16
+	// If not every level fits, at most fewLevels are kept. That bounds the tries, each of which may read all keys.
+	fewLevels = 12
 )
 
 // errTooWide means that an extent has more directories than upkeep may keep.
@@ -125,15 +127,14 @@ func (ts *tallies) reviewReady() {
 
 // warmTree makes the ready tree, unless there is one.
 func (s *Store) warmTree() {
-	p := s.Pin()
-	defer p.Close()
-	for errors.Is(p.makeReadyTree(), errTooWide) {
+	for errors.Is(s.makeReadyTree(), errTooWide) {
 	}
 	s.warmSums()
 }
 
-func (p *Snapshot) makeReadyTree() error {
-	s, ts := p.store, &p.store.tallies
+func (s *Store) makeReadyTree() error {
+	p, ts := s.Pin(), &s.tallies
+	defer p.Close()
 	var tr *tree
 	var whole *wholeReach
 	err := p.write(func() {
@@ -179,7 +180,7 @@ func (tr *tree) narrower(e extent) extent {
 	paths := 0
 	for i := range tr.directories {
 		d := &tr.directories[i]
-		if d.isPath {
+		if d.isPath || int(d.level) > e.levels { // a path brings all the directories above it
 			paths++
 			continue
 		}
@@ -192,7 +193,7 @@ func (tr *tree) narrower(e extent) extent {
 		return extent{levels: everyLevel}
 	}
 	// The tree may have had only a few of the keys, so the levels that are left must fit with room to spare.
-	e.levels = min(e.levels, len(byLevel)-1) - 1
+	e.levels = min(e.levels-1, len(byLevel)-2, fewLevels)
 	for level, sum := 0, 0; level <= e.levels; level++ {
 		sum += byLevel[level]
 		if 2*sum > len(tr.directories) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -217,5 +218,35 @@ func TestDeepKeysCannotSwellTheReadyTree(t *testing.T) {
 	wantError(t, s.Pin().readKeysOnce("", keyReaders{reader}, func() error { return nil }), errTooWide)
 	if n := len(reader.ids); n > 2000 {
 		t.Errorf("reading the keys has given it %d directories", n)
+	}
+}
+
+// Each try may read all keys, and a cache's clients choose those.
+func TestTheReadyTreeTakesFewTries(t *testing.T) {
+	deep := strings.Repeat("/", 300)
+	for name, send := range map[string]func(s *scanned){
+		"deep paths":   func(s *scanned) { s.sendNumbered("/z%d"+deep+"?y", 0, 4) },
+		"deep queries": func(s *scanned) { s.sendNumbered("/z%d?y"+deep, 0, 4) },
+		"a wide directory at each level": func(s *scanned) {
+			for level := range 40 {
+				s.sendNumbered(fmt.Sprintf("/%02d", level)+deep[:41-level]+"%d/", 0, 450)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := readyStore(t)
+			defer s.Close()
+			send(s)
+			settle(s.Store)
+			tries := 1
+			for errors.Is(s.makeReadyTree(), errTooWide) {
+				tries++
+			}
+			if got := readyExtent(s.Store); tries > fewLevels+2 || got.levels < 2 {
+				t.Errorf("it has %+v after %d tries", got, tries)
+			}
+			s.readsKeys(item.Selection{Depth: 2})
+		})
 	}
 }
