@@ -93,7 +93,7 @@ func BenchmarkColdPoll(b *testing.B) {
 	for b.Loop() {
 		must(0, a.whileOpen(func() {
 			free(&a.tallies.prefixes.codes)
-			a.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
+			a.tallies = tallies{all: map[*tally]struct{}{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 		}))
 		warmings, a.reporter = append(warmings, cost(a.warm)), reports.NewReporter(testSecret, reports.PageBytes)
 		var board []*benchView
@@ -143,7 +143,7 @@ func BenchmarkAnalysts(b *testing.B) {
 	for b.Loop() {
 		for i, s := range cases {
 			must(0, f.whileOpen(func() {
-				for _, t := range f.tallies.all {
+				for t := range f.tallies.all {
 					if t.sieve != nil || t.tree != nil {
 						f.tallies.drop(t)
 					}

@@ -300,7 +300,7 @@ func (s *Store) tidyTail() error {
 	for _, t := range es.open {
 		keep = append(keep, t.files()...)
 	}
-	for _, t := range s.tallies.all {
+	for t := range s.tallies.all {
 		if t.holders == 0 && !slices.ContainsFunc(es.open, func(e *edition) bool { return e.movedAfter(t.sinceSeq) == t.moved }) {
 			s.tallies.drop(t)
 		}

@@ -58,7 +58,7 @@ func (ts *tallies) bytesFor(s *Store, tables []tallyKey, keys int) (bytes int) {
 			key.tree = ts.servingTree(ts.kindFor(item.Selection{Prefix: key.keys.prefix, Depth: key.depth}, false))
 			groups = min(keys, s.opts.limits.groups)
 		}
-		if t := ts.all[key]; t != nil && t.wasScanned.Load() {
+		if t := ts.find(key); t != nil && t.wasScanned.Load() {
 			if key.depth > 0 { // its sums may have to be copied
 				bytes += int(t.headBytes.Load())
 				once = max(once, int(t.headBytes.Load())/8*listedBytes)

@@ -20,7 +20,7 @@ import (
 // the leaders, two reports that name them, and some keys.
 func (a *asker) askFirst(b *testing.B, name string, sel item.Selection, also item.CounterSet) (took time.Duration) {
 	must(0, a.whileOpen(func() {
-		for _, t := range a.tallies.all {
+		for t := range a.tallies.all {
 			if t.sieve != nil || t.tree != nil && t.depth != eachDirectory || t.sinceSeq != 0 {
 				a.tallies.drop(t)
 			}

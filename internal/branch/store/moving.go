@@ -332,7 +332,7 @@ func (s *Store) rehearseEdition(t *edition) {
 	}
 	t.Rehearse(old.Tail, more)
 	s.mu.RLock()
-	tallies := slices.SortedFunc(maps.Values(s.tallies.all), func(a, b *tally) int { return cmp.Compare(b.usedAt, a.usedAt) })
+	tallies := slices.SortedFunc(maps.Keys(s.tallies.all), func(a, b *tally) int { return cmp.Compare(b.usedAt, a.usedAt) })
 	s.mu.RUnlock()
 	for _, was := range tallies {
 		if was.moved == t.movedAfter(was.sinceSeq) || !more() {

@@ -63,7 +63,7 @@ func TestUpkeepAddsNoNewKeyToTheCountOfAForgottenOne(t *testing.T) {
 		c.Store(at(0) + 900*(1+n) + 10)
 		s.HearTime(c.now(), nil)
 		s.mu.Lock()
-		for _, kept := range s.tallies.all { // as with a retention of under tallyIdle
+		for kept := range s.tallies.all { // as with a retention of under tallyIdle
 			kept.usedAt = s.uptime()
 		}
 		s.mu.Unlock()

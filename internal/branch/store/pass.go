@@ -132,7 +132,7 @@ func (s *Store) lacksTreeRoom(readers keyReaders) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	size, counted := 0, map[*tree]bool{nil: true, d.tree: true}
-	for _, t := range s.tallies.all {
+	for t := range s.tallies.all {
 		if t.holders > 0 && !counted[t.tree] && t.tree.flat() && t.reach.ready {
 			size, counted[t.tree] = size+t.tree.bytes(), true
 		}
@@ -168,7 +168,7 @@ func (ps *pass) gather() error {
 				ps.readers = append(ps.readers, &sifting{sieve: sv})
 			}
 		}
-		for _, t := range s.tallies.all {
+		for t := range s.tallies.all {
 			if t.sieve != nil && t.holders > t.sieve.abandoned() {
 				take(t.sieve)
 			}

@@ -348,7 +348,7 @@ func BenchmarkFirstReads(b *testing.B) {
 	for round, how := range []string{"in turn", "alone"} {
 		for i, s := range cases {
 			a.mu.Lock()
-			for _, t := range a.tallies.all {
+			for t := range a.tallies.all {
 				if how == "alone" && t.holders == 0 && t.tallyKey != (tallyKey{spanKey: spanKey{counter: t.counter}}) {
 					a.tallies.drop(t)
 				}

@@ -68,7 +68,7 @@ func (s *Store) spareFlood() {
 
 // dropSums drops the ready sums that nobody holds, but for those of one tree.
 func (ts *tallies) dropSums(but *tree) {
-	for _, t := range ts.all {
+	for t := range ts.all {
 		if t.depth == eachDirectory && t.tree != but && t.holders == 0 {
 			ts.drop(t)
 		}
@@ -91,7 +91,7 @@ func (t *tally) readySums(ts *tallies) *tally {
 	if t.tree == nil || t.reach.matcher != nil || t.depth == eachDirectory {
 		return nil
 	}
-	if found := ts.all[tallyKey{spanKey: t.spanKey, depth: eachDirectory, tree: t.tree}]; found != nil && found.wasScanned.Load() {
+	if found := ts.find(tallyKey{spanKey: t.spanKey, depth: eachDirectory, tree: t.tree}); found != nil && found.wasScanned.Load() {
 		return found
 	}
 	return nil

@@ -20,7 +20,7 @@ func (t *tally) takeRemainder(p *Snapshot) {
 	whole, key := &Table{snapshot: p}, t.tallyKey
 	key.keys.filter = item.Filter{}
 	_ = p.write(func() { // the scan meets any failure
-		if found := p.store.tallies.all[key]; found != nil && found.wasScanned.Load() {
+		if found := p.store.tallies.find(key); found != nil && found.wasScanned.Load() {
 			whole.tally, p.held = found, append(p.held, found)
 			found.holders++
 		} else if key.keys.prefix == "" && t.readySums(&p.store.tallies) != nil && t.tree == p.store.tallies.servingTree(treeKind{}) {

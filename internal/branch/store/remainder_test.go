@@ -14,7 +14,7 @@ import (
 // forgetFilters drops the tallies that have a filter, unless a table holds them.
 func (s *Store) forgetFilters() {
 	must(0, s.whileOpen(func() {
-		for _, t := range s.tallies.all {
+		for t := range s.tallies.all {
 			if t.sieve != nil && t.holders == 0 {
 				s.tallies.drop(t)
 			}

@@ -35,7 +35,7 @@ func BenchmarkScans(b *testing.B) {
 		for i, c := range cases {
 			must(0, f.whileOpen(func() {
 				f.tallies.sharing = sharing{}
-				for _, t := range f.tallies.all {
+				for t := range f.tallies.all {
 					if t.sinceSeq != 0 || t.counter == c.Counter && t.filter == nil {
 						f.tallies.drop(t)
 					}

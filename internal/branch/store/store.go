@@ -336,7 +336,7 @@ func newStore(opts Options) *Store {
 		upkeepDue: make(chan struct{}, 1),
 		caughtUp:  make(chan struct{}, 1),
 	}
-	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
+	s.tallies = tallies{all: map[*tally]struct{}{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
 	s.queue.wake = make(chan struct{}, 1)
 	s.initEditions()
 	s.metrics = newMetrics(s)

@@ -269,7 +269,7 @@ func (s *Store) uptime() time.Duration { return s.opts.Uptime().Elapsed }
 
 // tallies holds the store's tallies, and the parts that they share. It is guarded by Store.mu.
 type tallies struct {
-	all      map[tallyKey]*tally
+	all      map[*tally]struct{}
 	spans    map[spanKey]*span
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
@@ -285,7 +285,7 @@ func (ts *tallies) hold(p *Snapshot, key tallyKey, needsFlatTree bool) *tally {
 	if key.depth > 0 {
 		key.tree = ts.treeOf(ts.kindFor(item.Selection{Prefix: key.keys.prefix, Depth: key.depth}, needsFlatTree), &p.store.opts, now)
 	}
-	t := ts.all[key]
+	t := ts.find(key)
 	if t == nil {
 		t = ts.add(key)
 		defer ts.evict(&p.store.opts.limits, now)
@@ -297,6 +297,18 @@ func (ts *tallies) hold(p *Snapshot, key tallyKey, needsFlatTree bool) *tally {
 	p.held = append(p.held, t)
 	t.holders++
 	return t
+}
+
+// find returns the tally for a key, or nil.
+func (ts *tallies) find(key tallyKey) *tally {
+	if sp := ts.spans[key.spanKey]; sp != nil {
+		for _, t := range sp.tallies {
+			if t.depth == key.depth && t.tree == key.tree && t.keys == key.keys {
+				return t
+			}
+		}
+	}
+	return nil
 }
 
 func (ts *tallies) add(key tallyKey) *tally {
@@ -314,7 +326,7 @@ func (ts *tallies) add(key tallyKey) *tally {
 		t.reach = t.tree.reachFor(key.keys.prefix, key.depth)
 		t.tree.users++
 	}
-	ts.all[key], t.span.tallies = t, append(t.span.tallies, t)
+	ts.all[t], t.span.tallies = struct{}{}, append(t.span.tallies, t)
 	return t
 }
 
@@ -329,7 +341,7 @@ func (ts *tallies) count(counter int) bool {
 }
 
 func (ts *tallies) drop(t *tally) {
-	delete(ts.all, t.tallyKey)
+	delete(ts.all, t)
 	if t.filter != nil {
 		t.filter.release()
 	}
@@ -362,7 +374,7 @@ func (ts *tallies) bytes() int { return ts.bytesOf(false) + ts.bytesOf(true) }
 
 // bytesOf returns the memory of the tallies that are passing, or of the others.
 func (ts *tallies) bytesOf(passing bool) (size int) {
-	for _, t := range ts.all {
+	for t := range ts.all {
 		if t.passing() == passing {
 			size += t.bytes()
 		}
@@ -380,7 +392,7 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 	defer ts.evictTrees(limits.treeBytes)
 	ts.sharing.evict(now)
 	unheld := map[bool][]*tally{} // by whether they are passing
-	for _, t := range ts.all {
+	for t := range ts.all {
 		switch {
 		case t.holders > 0:
 		case now-t.usedAt > tallyIdle || ts.outlived(t, now):
@@ -404,7 +416,7 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 // dropBefore drops the tallies whose windows start before the horizon of every open snapshot. Nobody can ask for those
 // again, and in them the next key of a forgotten slot would have the last one's count too.
 func (ts *tallies) dropBefore(horizon uint64) {
-	for _, t := range ts.all {
+	for t := range ts.all {
 		if t.sinceSeq < horizon && t.holders == 0 {
 			ts.drop(t)
 		}
@@ -415,7 +427,7 @@ func (ts *tallies) dropBefore(horizon uint64) {
 // longest, and returns it. It returns nil if open tables hold them all.
 func (ts *tallies) dropOldestFilter() (oldest *filter) {
 	var held [256]bool
-	for _, t := range ts.all {
+	for t := range ts.all {
 		if t.filter != nil && t.holders > 0 {
 			held[t.filter.code] = true
 		}
@@ -425,7 +437,7 @@ func (ts *tallies) dropOldestFilter() (oldest *filter) {
 			oldest = f
 		}
 	}
-	for _, t := range ts.all {
+	for t := range ts.all {
 		if oldest != nil && t.filter == oldest {
 			ts.drop(t)
 		}

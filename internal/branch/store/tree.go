@@ -218,7 +218,7 @@ func (ts *tallies) evictTrees(mostBytes int) {
 		return
 	}
 	users := map[*tree][]*tally{}
-	for _, t := range ts.all {
+	for t := range ts.all {
 		users[t.tree] = append(users[t.tree], t)
 	}
 	byAge := slices.SortedStableFunc(slices.Values(ts.trees), func(a, b *tree) int { return cmp.Compare(a.usedAt, b.usedAt) })

@@ -118,7 +118,7 @@ func (s *Store) catchUp() {
 	p, longestLag := s.pinLocked(now, false), 2*uint64(s.catchUpEvery())
 	p.upkeep = true
 	var tallies, idle []*tally
-	for _, t := range s.tallies.all {
+	for t := range s.tallies.all {
 		switch {
 		case t.ended():
 		case t.readsBaselines() && s.uptime()-t.span.usedAt > windowIdle:
@@ -223,7 +223,7 @@ func (s *Store) warmWide() {
 func (s *Store) slide() {
 	s.mu.RLock()
 	now, _ := s.now()
-	tallies := slices.DeleteFunc(slices.Collect(maps.Values(s.tallies.all)), func(t *tally) bool {
+	tallies := slices.DeleteFunc(slices.Collect(maps.Keys(s.tallies.all)), func(t *tally) bool {
 		return s.uptime()-t.usedAt > windowIdle || t.mayMove.Load() == nil
 	})
 	s.mu.RUnlock()

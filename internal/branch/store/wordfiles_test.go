@@ -54,7 +54,7 @@ func newWordy(t *testing.T) wordy {
 func (w wordy) ask(sel item.Selection) int {
 	w.Helper()
 	wantError(w.T, w.whileOpen(func() {
-		for _, t := range w.tallies.all {
+		for t := range w.tallies.all {
 			w.tallies.drop(t)
 		}
 	}), nil)
