@@ -129,8 +129,8 @@ func (s *Store) dueBytes() int64 {
 func (s *Store) checkpointLag() float64 {
 	h, limits := &s.undo, &s.opts.limits
 	lag := max(float64(s.committer.logged)/float64(s.dueBytes())-1, float64(s.fresh.bytes())/float64(limits.freshBytes))
-	if i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal }); i >= 0 && s.committer.checkpointed != nil {
-		lag = max(lag, float64(h.nextPosition()-h.pins[i].position)/float64(limits.checkpointUndo))
+	if s.committer.checkpointed != nil {
+		lag = max(lag, float64(h.internalEntries())/float64(limits.checkpointUndo))
 	}
 	return lag
 }

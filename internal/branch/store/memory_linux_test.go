@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
@@ -30,8 +31,9 @@ func (g gauged) measure(what string, do func()) {
 }
 
 // apply sends a batch until the branch has room for it.
-func (g gauged) apply(fill func(adder)) error {
-	body := tsv(fill)
+func (g gauged) apply(fill func(adder)) error { return g.post(tsv(fill)) }
+
+func (g gauged) post(body string) error {
 	status := postWhole(g.URL+"/v1/updates", body)
 	for ; status == http.StatusTooManyRequests; status = postWhole(g.URL+"/v1/updates", body) {
 		time.Sleep(50 * time.Millisecond)
@@ -118,6 +120,36 @@ func BenchmarkMemory(b *testing.B) {
 	}
 	b.Run("service", func(b *testing.B) { service(b, 2*time.Second, 0) })
 	b.Run("retention", func(b *testing.B) { service(b, 5*time.Second, 90*time.Second) })
+
+	b.Run("backlog", func(b *testing.B) {
+		fleet := launchtest.Start(b, launch.Spec{Branches: 1, Coordinators: 1, Links: launch.NoLinks, Binary: *benchBinary, Env: []string{"GOMAXPROCS=1"}})
+		g := gauged{fleet.Branches[0]}
+		g.measure("a bulk load, 10,000 keys a batch", func() { t.pass(b, g.apply, 24, 1) })
+		process, coordinator := must(procfs.NewProc(g.PID())), must(fleet.Client(fleet.CoordinatorURLs[0]))
+		for _, evenShare := range []int{0, 100} {
+			bodies := make([]string, 15*60)
+			for i := range bodies {
+				bodies[i] = tsv(func(add adder) {
+					even := updatesPerSecond * evenShare / 100
+					t.requests(updatesPerSecond - even)(add)
+					for range even {
+						key, values := t.update(nil, rand.IntN(t.keys), 1)
+						add(key, values[:])
+					}
+				})
+			}
+			g.measure("a rest", func() { time.Sleep(15 * time.Second) })
+			// The question's snapshot stays until the next read, which in a large fleet may be a minute later.
+			must(coordinator.Top(b.Context(), client.Question{By: "requests", K: 1 + evenShare, Wait: time.Minute}))
+			fleet.Coordinators[0].Pause()
+			cpu := must(process.Stat()).CPUTime()
+			g.measure(fmt.Sprintf("15 minutes at full speed, %d%% spread evenly", evenShare), func() {
+				inParallel(b, len(bodies), func(i int) error { return g.post(bodies[i]) })
+			})
+			report("  the processor's time", "%.2f s", must(process.Stat()).CPUTime()-cpu)
+			fleet.Coordinators[0].Resume()
+		}
+	})
 
 	b.Run("bodies", func(b *testing.B) {
 		g, _ := start(b)

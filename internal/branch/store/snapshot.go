@@ -36,7 +36,7 @@ type undoLog struct {
 	compacted uint64
 	// newest has the low bits of the position of each slot's last entry that is not dropped, and hasEntry.
 	newest map[uint32]uint32
-	// spills hold the oldest pages of a very long log (spill.go). From the first, or from mostMapped slots, until the log is empty, bySlot
+	// spills hold the oldest pages of a very long log (spill.go). From the first, or from mostMapped slots, until the log is short again, bySlot
 	// stands in for newest, which would take several times the memory.
 	spills []spill
 	bySlot []uint32
@@ -159,6 +159,12 @@ func (h *undoLog) trim() {
 		}
 	}
 	h.freeSpills()
+	if h.bySlot != nil && len(h.spills) == 0 && h.len() < mostMapped/4 { // with overlapping pins the log may never be empty
+		free(&h.bySlot)
+		for position := h.dropped + 1; position <= h.made; position++ {
+			h.setLast(uint32(h.entry(position)[0]), position)
+		}
+	}
 }
 
 // unindex forgets each slot's last entry if that is before end. It reads no spill, since that could wait for the disk.
@@ -223,14 +229,29 @@ func (h *undoLog) compact() {
 // slot, and so an entry. A bulk load makes millions under one pin, just while moves need the memory.
 const tailUndo = 1 << 16
 
-// undoInHeap returns how many entries of the undo log may stay in memory once it is compacted, and by how many it may then grow.
-func (s *Store) undoInHeap() (kept, growth uint64) {
+// undoInHeap returns how many entries of the undo log stay in memory once it is compacted, how many may if the
+// disk takes none, and by how many it may then grow. Those that stay are the newest, and those that a checkpoint is reading.
+// So a question's snapshot takes about as much memory in a flood as a checkpoint's does. The caller holds s.mu.
+func (s *Store) undoInHeap() (kept, most, growth uint64) {
 	limits := &s.opts.limits
 	if s.editions.now.Load().Moved.Number > 0 {
 		kept = uint64(min(limits.undoEntries, tailUndo))
-		return kept, kept
+		return kept, kept, kept
 	}
-	return uint64(max(limits.undoEntries, min(2*int(s.rows.Slots()), limits.keptUndo))), uint64(limits.undoEntries)
+	most = uint64(max(limits.undoEntries, min(2*int(s.rows.Slots()), limits.keptUndo)))
+	kept, growth = uint64(limits.undoEntries/3), uint64(limits.undoEntries)
+	if len(s.undo.spills) > 0 { // which makes up for the memory of bySlot
+		growth = kept
+	}
+	return min(max(kept, pageEntries+s.undo.internalEntries()), most), most, growth
+}
+
+// internalEntries returns how many have been made since the oldest internal pin.
+func (h *undoLog) internalEntries() uint64 {
+	if i := slices.IndexFunc(h.pins, func(p *Snapshot) bool { return p.internal }); i >= 0 {
+		return h.nextPosition() - h.pins[i].position
+	}
+	return 0
 }
 
 // shedUndo keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
@@ -238,7 +259,7 @@ func (s *Store) undoInHeap() (kept, growth uint64) {
 func (s *Store) shedUndo() (mustSpill bool) {
 	h := &s.undo
 	h.compacted = min(h.compacted, h.inHeap())
-	kept, growth := s.undoInHeap()
+	kept, _, growth := s.undoInHeap()
 	if h.inHeap() <= h.compacted+growth {
 		return false
 	}

@@ -56,6 +56,49 @@ func TestAPinOutlivesAChangeToEveryRowOfALargeStore(t *testing.T) {
 	wantError(t, err, nil)
 }
 
+// A coordinator leaves a snapshot pinned for a while after each question, and a backlog can change a million rows in that time.
+// The limits are a hundredth of the real ones.
+func TestAFloodBehindASnapshotStaysOutOfMemory(t *testing.T) {
+	const scale, keys, batch = 100, 20_000, 500
+	for name, room := range map[string]uint64{"with room on the disk": 1 << 40, "and is kept without it": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, m := newClock(), new(model)
+			opts := testOptions(roomyFS{vfs.NewMem(), room}, c)
+			opts.limits = defaultLimits
+			opts.limits.undoEntries, opts.limits.keptUndo = defaultLimits.undoEntries/scale, defaultLimits.keptUndo/scale
+			s, lines := mustOpen(t, opts), everyKey(keys)
+			mustSend(t, s, "", 0, lines...)
+			m.add(c.Load(), lines)
+			settle(s)
+			p, most := s.Pin(), uint64(0)
+			for some := range slices.Chunk(lines, batch) {
+				mustSend(t, s, "", 0, some...)
+				m.add(c.Load(), some)
+				settle(s)
+				must(0, p.read(func() { most = max(most, s.undo.inHeap()) }))
+			}
+			if allowed := uint64(2*defaultLimits.checkpointUndo/scale + batch); room > 0 && most > allowed {
+				t.Errorf("%d entries were in the heap, where a checkpoint may have %d", most, allowed)
+			}
+			rng := rand.New(rand.NewPCG(1, 2))
+			wantError(t, m.check(rng, p, item.Selection{}), nil)
+
+			// A later snapshot keeps the log from ever being empty.
+			later := s.Pin()
+			mustSend(t, s, "", 0, lines[:10]...)
+			settle(s)
+			p.Close()
+			wantError(t, m.check(rng, later, item.Selection{}), nil)
+			must(0, later.read(func() {
+				if s.undo.bySlot != nil {
+					t.Error("the index of a long log has outlived it")
+				}
+			}))
+		})
+	}
+}
+
 func TestPinsReadRightFromASpilledUndoLog(t *testing.T) {
 	t.Parallel()
 	rng, c, m := rand.New(rand.NewPCG(3, 4)), newClock(), new(model)

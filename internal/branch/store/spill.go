@@ -1,7 +1,7 @@
 package store
 
-// A pin may be held for hours, in which every row may change. The oldest pages of so long an undo log move to files
-// that are mapped and have no name, so the system can take them out of memory, and a crash leaves nothing behind.
+// Every row may change under a pin that is held for hours, or in a flood. The oldest pages of so long an undo log
+// move to files that are mapped and have no name, so the system can take them out of memory, and a crash leaves nothing behind.
 
 import (
 	"errors"
@@ -78,23 +78,32 @@ func (h *undoLog) freeSpills() {
 // the committer, which alone changes pages, and so can read them without the lock.
 func (s *Store) spillUndo() {
 	h, limits := &s.undo, &s.opts.limits
-	most, _ := s.undoInHeap()
 	for {
 		s.mu.RLock()
-		if h.inHeap() <= most {
+		kept, most, _ := s.undoInHeap()
+		if h.inHeap() <= kept {
 			s.mu.RUnlock()
 			return
 		}
 		first, length := h.spilledTo(), h.len()
 		pages := h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()]          // those that are full
 		pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries/4)]) // sealing takes a copy
+		if kept < most {                                                                  // a checkpoint may be reading the next
+			pages = pages[:min(len(pages), blocksFor(int(h.inHeap()-kept), pageEntries))]
+		}
 		s.mu.RUnlock()
 		words, err := mapCopy(s.folder, first, pages, 8*length*uint64(h.width))
 		s.mu.Lock()
 		if err != nil {
-			s.shedPins(most)
+			pins := len(h.pins)
+			if h.inHeap() > most {
+				s.shedPins(most)
+			}
+			dropped := len(h.pins) < pins
 			s.mu.Unlock()
-			s.opts.Logger.Warn("could not move the changes since a long question's snapshot to the disk, so it is dropped", "error", err)
+			if dropped {
+				s.opts.Logger.Warn("could not move the changes since a long question's snapshot to the disk, so it is dropped", "error", err)
+			}
 			return
 		}
 		h.adoptSpill(spill{first, first + uint64(len(pages)), words})

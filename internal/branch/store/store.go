@@ -123,7 +123,7 @@ type limits struct {
 	sortKeys         int // new keys that are sorted in one step; at most 1<<16
 	invertSlots      int // whose ranks in a new key file are found in one pass
 	undoEntries      int // by which the undo log may grow before it is compacted
-	keptUndo         int // in the heap, once compacted, before they are spilled
+	keptUndo         int // in the heap, once compacted, if they cannot be spilled
 	checkpointUndo   int // since a checkpoint began, before batches wait for it
 	changes          int // of one counter that are kept for tallies to catch up with
 	headSlots        int // a longer result is streamed from the index
