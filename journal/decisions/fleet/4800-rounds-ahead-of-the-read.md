@@ -67,4 +67,6 @@ Under load it is nearly always a write that is held up. What is left with a paus
 - `etcd_outset_test.go` holds the store under nine kinds of change, and compares each kind of question with the same one after the read.
 - `lab check` draws `election`, on three members.
 
-**The stand-ins now name their stretch,** as real branches do. Without that, each coordinator's tips were apart for good, and each call named them. That also makes runs with two coordinators a little cheaper than the older ones.
+**The stand-ins now name their stretch,** as real branches do. Without that, each coordinator's tips were apart for good, and each call named them. That should make runs with two coordinators a little cheaper. We did not measure it alone, but with it and all else an answer took 114 to 123 ms, against 116 to 126.
+
+**What it gained alone** in a takeover is not known: on full cores the election hides behind the queue, and one run was worse than the baseline ([4801](../scheduling/4801-jobs-wait-for-the-cores-once.md)).

@@ -3,7 +3,7 @@
 **The problem.** When a coordinator died in a rush, its successor refused 7 to 55 of 450 questions, and the others had a p99 of 11 to 19 s. A trace of the queue, twice a second, showed why.
 
 - The queue goes by the links' time, and knows nothing of what replies cost the cores. So 80 to 170 jobs were under way at once, and their replies waited up to 6 s to be read. A question with two rounds paid that twice, and its plans, which yield, waited 7 s more.
-- That wait passed for slow branches. The drag rose to between 1.4 and 2.7, and admission multiplies the backlog by it. Nearly all refusals came so.
+- That wait passed for slow branches. The drag rose to between 1.4 and 2.7, and admission multiplies the backlog by it. The refusals that we traced came so.
 - The queue lets short jobs pass. That suits the links, where questions differ a hundredfold. On the cores they cost about alike, and the whole delay fell on the first-time and large ones.
 
 ## The roofline
@@ -32,11 +32,29 @@ Real processes, one run each, all of which kept time. The machine's speed varied
 
 The same case in `lab sim`, which repeats exactly but is chaotic. Its costs are `packet=12us,call=70us,read-part=35us,read-byte=7ns,read-number=7ns`, and it has no etcd.
 
-| Seed 346482 | Refused | p99, s |
-| --- | --- | --- |
-| before, but with the links' timing mended | 1 | 14.6 |
-| the drag alone | 0 | 13.6 |
-| **and the limit on open reads** | 0 | **7.8** |
+| p99 in s, and any refused | Seed 346482 | 2 | 3 |
+| --- | --- | --- | --- |
+| before, but with the links' timing mended | 14.6, and 1 | | |
+| the drag alone | 13.8 | 8.0 | 12.4, and 1 |
+| the drag and the limit, with upkeep going on | 15.1, and 3 | | |
+| **all** | **7.8** | 7.6 | 11.0, and 1 |
+
+So the first seed, on which we tuned, flatters it. The others gain a tenth or less, and upkeep alone can hardly be worth 7 s.
+
+With 2,400 stand-ins on four cores and no kill, the simulated p99 without the limit and with it is 2.14 and 2.08 s. With 1% away it is 2.32 and 2.36, 2.57 and 2.39, and 2.26 and 2.12 on three seeds.
+An earlier build had 2.32 and 2.62 on the first of those. No real run of these two cases was made.
+
+## At full size
+
+The whole `crash`, with 3,000 stand-ins on two cores and seed 346482, in turn on a host of its own. All six runs kept time, and no answer was wrong.
+`3788c2ba` also has 4800, the links' timing, and cheaper mirrored bases.
+
+| | Refused | p99 of the rest, s | Median | ms an answer |
+| --- | --- | --- | --- | --- |
+| `935504bb` | 14, 5, 6 | 13.6, 16.4, 13.2 | 3.6, 4.0, 4.1 | 126, 116, 118 |
+| `3788c2ba` | **0, 0, 0** | **10.2, 9.2, 10.0** | 3.1, 2.6, 3.0 | 123, 114, 122 |
+
+**The target of 6 s is missed.** The worst wait is now the history's, at 22 s, since its 24 points let all others pass. The next are familiar questions that were asked 3 to 5 s before the kill, and queued for 7 to 10 s in all.
 
 ## What lost, and wrong guesses
 
