@@ -228,9 +228,12 @@ func TestTheReadyTreeTakesFewTries(t *testing.T) {
 		"deep paths":   func(s *scanned) { s.sendNumbered("/z%d"+deep+"?y", 0, 4) },
 		"deep queries": func(s *scanned) { s.sendNumbered("/z%d?y"+deep, 0, 4) },
 		"a wide directory at each level": func(s *scanned) {
-			for level := range 40 {
-				s.sendNumbered(fmt.Sprintf("/%02d", level)+deep[:41-level]+"%d/", 0, 450)
+			var lines []line
+			for i := range 40 * 450 { // the deepest are read first
+				lines = append(lines, one(fmt.Sprint(deep[:41-i/450], i, "/"), 1))
 			}
+			mustSend(s.T, s.Store, "", 0, lines...)
+			s.add(midnight, lines)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
