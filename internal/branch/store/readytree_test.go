@@ -229,8 +229,8 @@ func TestTheReadyTreeTakesFewTries(t *testing.T) {
 		"deep queries": func(s *scanned) { s.sendNumbered("/z%d?y"+deep, 0, 4) },
 		"a wide directory at each level": func(s *scanned) {
 			var lines []line
-			for i := range 40 * 450 { // the deepest are read first
-				lines = append(lines, one(fmt.Sprint(deep[:41-i/450], i, "/"), 1))
+			for i := range 20 * slotsPerBlock { // the deepest are read first, a block at a time
+				lines = append(lines, one(fmt.Sprint(deep[:21-i/slotsPerBlock], i, "/"), 1))
 			}
 			mustSend(s.T, s.Store, "", 0, lines...)
 			s.add(midnight, lines)
