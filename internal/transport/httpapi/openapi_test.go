@@ -214,6 +214,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("branch", "/v1/shippers/p", 200)
 	a.call("branch", "PUT", "/v1/feeds/gone", "", "", 200)
 	a.call("branch", "DELETE", "/v1/feeds/gone", "", "", 200)
+	a.call("branch", "PUT", "/v1/refusals/refused?sender=s&problem=none", "", "", 200)
+	a.call("branch", "DELETE", "/v1/feeds/refused", "", "", 200)
 	a.call("branch", "PUT", "/v1/feeds/nginx?caught_up=false&problem=none", "", "", 200)
 	a.get("branch", "/readyz", 200)
 	a.get("branch", "/v1/backup", 200)
