@@ -22,9 +22,11 @@ func TestALogThatIsGivenARunningShippersOutboxIsAwaitedOnceItExists(t *testing.T
 		go func() { ended <- Run(t.Context(), second) }()
 		time.Sleep(time.Minute)
 		synctest.Wait()
-		if len(w.reports) > 0 {
-			t.Errorf("with no log, the branch was told %v", w.reports)
-		}
+		w.with(func() {
+			if len(w.reports) > 0 {
+				t.Errorf("with no log, the branch was told %v", w.reports)
+			}
+		})
 		w.must(os.WriteFile(second.Log+".1", nil, 0o600))
 		w.expectError(<-ended, "Answers list the branch")
 	})(t)
