@@ -115,7 +115,7 @@ func (j Joining) Application() (*Application, error) {
 				return err
 			}
 		}
-		return save(j.Path, first.encode(), os.Rename, true)
+		return save(j.Path, first.encode(), publishJoin, true)
 	}
 	a := newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, j.Pin, trust, keep)
 	if unreadable == nil && pin(old.authority) != j.Pin {

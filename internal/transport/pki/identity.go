@@ -57,7 +57,7 @@ func Load(path string) (*Identity, error) {
 }
 
 func newIdentity(path string, b bundle) *Identity {
-	id := &Identity{path: path, first: b, current: b, publish: os.Rename, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
+	id := &Identity{path: path, first: b, current: b, publish: publishRenewal, superseded: make(chan struct{}, 1), changed: make(chan struct{})}
 	id.retired.note(b, b)
 	return id
 }
