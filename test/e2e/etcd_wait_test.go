@@ -15,8 +15,10 @@ import (
 )
 
 // There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.
+//
+//test:alone
 func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
-	r := newRig(t, 2, "b1", "b2")
+	r := newSerialRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
 	_, far := r.twoWithOneFarFromEtcd(&stalled)
 	resume := make(chan struct{})
@@ -34,11 +36,13 @@ func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	defer close(resume)
-	var asked, refused, soon, late atomic.Int64
+	var asked, ended, refused, soon, late atomic.Int64
 	ask := func(timed bool) {
+		prefix := asked.Add(1)
 		askers.Go(func() {
+			defer ended.Add(1)
 			sent := time.Now()
-			if status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", asked.Add(1)), ""); status == 429 {
+			if status, _ := far.do("GET", fmt.Sprintf("/v1/top?wait=2m&prefix=/%d/", prefix), ""); status == 429 {
 				refused.Add(1)
 				if timed && time.Since(sent) > time.Second {
 					late.Add(1)
@@ -55,6 +59,14 @@ func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 		ask(false)
 		ask(false)
 		return errors.New("no question was refused")
+	})
+	r.eventually(func() error {
+		unanswered := asked.Load() - ended.Load()
+		underway, err := far.api.Underway(t.Context())
+		if err == nil && int64(len(underway)) < unanswered {
+			err = fmt.Errorf("only %d of %d unanswered questions are in the queue", len(underway), unanswered)
+		}
+		return err
 	})
 
 	// Only these are timed, since a busy machine takes over a second just to receive the others.
