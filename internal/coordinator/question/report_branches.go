@@ -44,10 +44,11 @@ func (svc *Service) hindsight(c window.Calendar, fresh *totals.Record, notKept b
 	current := svc.roster()
 	return svc.Totals.Hindsight(c, func(branch string) totals.Heard {
 		mark := svc.Ledger.Mark(branch)
-		if len(mark.Forgiven) > 0 && svc.hasWrittenOff(branch, fresh.Since, fresh.Until) {
-			return totals.Heard{Gone: true}
+		heard := totals.Heard{Gone: true, WrittenOff: mark.WrittenOff, HadLoss: len(mark.Forgiven) > 0}
+		if heard.HadLoss && svc.hasWrittenOff(branch, fresh.Since, fresh.Until) {
+			return heard
 		}
-		heard := totals.Heard{Gone: notKept || fresh.Of(branch) != nil || !hasEntry(current, branch)}
+		heard.Gone = notKept || fresh.Of(branch) != nil || !hasEntry(current, branch)
 		if mark.Coverage != nil {
 			heard.Seq = mark.Coverage.Seq
 		}

@@ -4,12 +4,15 @@ package totals
 // Unconfirmed until its branch gives a new one. Meanwhile, or if the branch cannot, it is whole only on two proofs:
 //
 //   - It has all the batches of its period. A branch places its batches in order, so it is enough that the next one lies after the period.
-//   - No later batch has told of a gap or of late lines.
+//   - No later batch has told of a gap or of late lines in its period. A branch that has answered since the upgrade has
+//     given their times as revisions. Of any other, the mark has the times of the accepted gaps. A later entry with a
+//     Gap that none of those touches may have late lines of any time.
 
 import (
 	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/fernway/treetop/internal/core/item"
@@ -25,6 +28,9 @@ type Heard struct {
 	// Edges and LastFlaw are from the branch's recap as of Seq. Edges is empty if there is no such recap.
 	Edges    item.Edges
 	LastFlaw uint64
+	// WrittenOff has the times of its accepted gaps, and with HadLoss those of accepted losses too.
+	WrittenOff []window.Period
+	HadLoss    bool
 }
 
 // A Hindsight reads the store for one report, and confirms the entries that it can. It is safe for concurrent use.
@@ -43,9 +49,13 @@ type sequel struct {
 	Heard
 	// ends[seq] is a time before which no batch after seq counts.
 	ends map[uint64]int64
-	// stored is the last batch of any entry, and flawedUntil the end of the last Unconfirmed one with a Gap.
+	// dated is WrittenOff, but for a loss that touches the month. That may have been joined with a gap in the month.
+	dated []window.Period
+	// stored is the last batch of any entry, and flawedUntil the end of the last one with a flaw whose time is not known.
 	stored      uint64
 	flawedUntil int64
+	// hasRevisions means that a disk with the month's batches has answered since the upgrade.
+	hasRevisions bool
 }
 
 // Hindsight returns one that has read nothing yet.
@@ -64,7 +74,7 @@ func (h *Hindsight) Confirm(r *Record) (err error) {
 	sequels := h.sequels[month]
 	for i := range r.Entries {
 		if e := &r.Entries[i]; e.Flaws&Unconfirmed != 0 && sequels[e.Branch] == nil {
-			sequels[e.Branch], unread[e.Branch] = newSequel(h.heard(e.Branch)), true
+			sequels[e.Branch], unread[e.Branch] = newSequel(h.heard(e.Branch), month), true
 		}
 	}
 	if len(unread) > 0 {
@@ -87,8 +97,11 @@ func (h *Hindsight) get(p Period, wanted map[string]bool) (*Record, error) {
 	return r, cmp.Or(err, h.Confirm(r))
 }
 
-func newSequel(heard Heard) *sequel {
-	s := &sequel{Heard: heard, ends: map[uint64]int64{}}
+func newSequel(heard Heard, month Period) *sequel {
+	s := &sequel{Heard: heard, ends: map[uint64]int64{}, dated: heard.WrittenOff}
+	if heard.HadLoss {
+		s.dated = slices.DeleteFunc(slices.Clone(s.dated), month.isTouchedBy)
+	}
 	for _, edge := range heard.Edges {
 		s.ends[edge.Seq] = max(s.ends[edge.Seq], edge.Time)
 	}
@@ -134,27 +147,62 @@ func (h *Hindsight) take(p Period, branches map[string]bool, sequels map[string]
 	found := map[string]bool{}
 	for i := range r.Entries {
 		e, s := &r.Entries[i], sequels[r.Entries[i].Branch]
-		if e.Flaws&(Gap|Unconfirmed) == Gap|Unconfirmed {
+		if _, allAccepted := s.Edges.At(item.NoWindow); !allAccepted && e.SinceSeq < s.LastFlaw && s.LastFlaw <= e.Seq {
 			s.flawedUntil = max(s.flawedUntil, p.Until)
 		}
 		if e.Flaws&(Gap|WrittenOff) == WrittenOff { // it may be from another disk
 			continue
+		}
+		if e.IsSettled() && e.SinceSeq >= s.stored && len(s.dated) == len(s.WrittenOff) {
+			s.hasRevisions = true
 		}
 		found[e.Branch], s.stored = true, max(s.stored, e.Seq)
 		if size(e.Values) > 0 { // a branch that has counted nothing may yet place batches at any time
 			s.ends[e.SinceSeq] = max(s.ends[e.SinceSeq], p.Since)
 		}
 	}
-	return found, err
+	return found, cmp.Or(err, h.dateFlaws(r, sequels))
 }
+
+// dateFlaws notes those of a record's Unconfirmed entries with a Gap that no accepted gap accounts for.
+// Where one touches a month or a day, the parts are read, since another of them may have late lines.
+func (h *Hindsight) dateFlaws(r *Record, sequels map[string]*sequel) error {
+	touched := map[string]bool{}
+	for i := range r.Entries {
+		switch e, s := &r.Entries[i], sequels[r.Entries[i].Branch]; {
+		case e.Flaws&(Gap|Unconfirmed) != Gap|Unconfirmed:
+		case slices.ContainsFunc(s.dated, r.isTouchedBy):
+			touched[e.Branch] = true
+		default:
+			s.flawedUntil = max(s.flawedUntil, r.Until)
+		}
+	}
+	if len(touched) == 0 {
+		return nil
+	}
+	for _, p := range r.Parts(h.calendar) {
+		part, err := h.store.Get(p, touched)
+		if err = cmp.Or(err, h.dateFlaws(part, sequels)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p Period) isTouchedBy(t window.Period) bool { return t.Touches(p.Since, p.Until) }
 
 // confirms reports whether both proofs hold for an entry. If its branch is gone, the second covers only the hours that were stored.
 func (s *sequel) confirms(e *Entry, p Period) bool {
+	read := e.TakenAtMillis / 1000
+	// A loss after the entry was read takes nothing from it, but the lines of a gap were never counted.
+	isGap := func(t window.Period) bool { return p.isTouchedBy(t) && (!s.HadLoss || t[1] <= read) }
 	switch {
 	case s.ends[e.Seq] < p.Until:
 		return false
-	case s.Seq > 0 && e.Seq == s.Seq, len(s.Edges) > 0 && s.LastFlaw <= e.Seq:
+	case s.hasRevisions, s.Seq > 0 && e.Seq == s.Seq, len(s.Edges) > 0 && s.LastFlaw <= e.Seq:
 		return true
+	case slices.ContainsFunc(s.WrittenOff, isGap):
+		return false
 	}
-	return (s.Gone || e.Revision > 0) && s.flawedUntil <= e.TakenAtMillis/1000 && s.LastFlaw <= s.stored
+	return (s.Gone || e.Revision > 0) && s.flawedUntil <= read && s.LastFlaw <= s.stored
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestABatchOfALogWithOtherSpacesPaysForNoLostOne`.
 
-**Cost.** 7 bytes in such a claim, and one more mix for each batch of a log.
+**Cost.** About 7 bytes in such a claim, and one more mix for each batch of a log.
 
 **What is left.** Batches from before and after a counter was added are not compared in their spaces. Nor is a claim that comes after over 1,024 further batches, if their digests have gone.

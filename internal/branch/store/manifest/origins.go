@@ -13,6 +13,7 @@ package manifest
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/coding"
@@ -33,8 +34,6 @@ const (
 	timeFollows = LongestTrail
 	// idFollows is the same for an id.
 	idFollows = 2 * timeFollows
-	// spacesFollow is the same for a spacesSum, and the count is then of the batches that this covers.
-	spacesFollow = 3 * timeFollows
 )
 
 // An arrival is a batch's origin, the Unix time at which it got that, and its id. 0 is not known.
@@ -74,10 +73,13 @@ func (p Progress) withExtras(later []byte) []byte {
 			later, n = binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, uint64(back)), origin), n+1
 		}
 	}
-	addIfRoom := func(back uint64, value uint32) {
-		if longer := binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, back), value); len(longer) <= lineage.MaxLaterBytes {
+	keepIfRoom := func(longer []byte) {
+		if len(longer) <= lineage.MaxLaterBytes {
 			later = longer
 		}
+	}
+	addIfRoom := func(back uint64, value uint32) {
+		keepIfRoom(binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, back), value))
 	}
 	if back, found := lastSet(p.IDs); found {
 		addIfRoom(idFollows+back, p.arrival(back).id)
@@ -85,8 +87,9 @@ func (p Progress) withExtras(later []byte) []byte {
 	if back, found := lastSet(p.Origins); found {
 		addIfRoom(timeFollows+back, p.arrival(back).at)
 	}
-	if p.claimsSpaces() {
-		addIfRoom(spacesFollow+p.Batch-p.SpacesSum.After, uint32(p.SpacesSum.Sum))
+	// The sum and its count of batches are one last number with no value after it, which a store that knows nothing of it ignores.
+	if batches := p.Batch - p.SpacesSum.After; p.claimsSpaces() && batches <= math.MaxUint32 {
+		keepIfRoom(binary.AppendUvarint(later, batches<<32|uint64(uint32(p.SpacesSum.Sum))))
 	}
 	return later
 }
@@ -127,7 +130,11 @@ func extrasOf(c lineage.Claim) (x extras) {
 	}
 	x.found, x.arrivals = true, map[uint64]arrival{}
 	for len(d.Rest) > 0 {
-		back, raw := d.Uvarint(), d.Take(4)
+		back := d.Uvarint()
+		if len(d.Rest) == 0 && !d.Bad {
+			x.spaces = spacesSum{c.Batch - back>>32, SpacesDigest(uint32(back))}
+		}
+		raw := d.Take(4)
 		if d.Bad {
 			break
 		}
@@ -138,11 +145,8 @@ func extrasOf(c lineage.Claim) (x extras) {
 			a.origin = value
 		case back < idFollows:
 			a.origin, a.at = max(a.origin, Retried), value
-		case back < spacesFollow:
-			a.id = value
 		default:
-			x.spaces = spacesSum{c.Batch - (back - spacesFollow), SpacesDigest(value)}
-			continue
+			a.id = value
 		}
 		x.arrivals[number] = a
 	}
