@@ -182,7 +182,8 @@ func (h *Hindsight) dateFlaws(r *Record, sequels map[string]*sequel) error {
 	}
 	for _, p := range r.Parts(h.calendar) {
 		part, err := h.store.Get(p, touched)
-		if err = cmp.Or(err, h.dateFlaws(part, sequels)); err != nil {
+		err = cmp.Or(err, h.dateFlaws(part, sequels))
+		if err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ func TestASpacesSumGivesAnEarlierReleaseNoId(t *testing.T) {
 		p.SpacesSum = spacesSum{2, math.MaxUint32}
 		added, found := bytes.CutPrefix(p.withExtras(nil), without)
 		d := coding.Decoder{Rest: added}
-		if d.Uvarint(); !found || len(d.Rest) >= 4 {
+		d.Uvarint()
+		if !found || len(d.Rest) >= 4 {
 			t.Errorf("the sum of %d batches adds %x", batches, added)
 		}
 		if got := extrasOf(lineage.Claim{Batch: p.Batch, Later: p.laterClaim()}).spaces; got != p.SpacesSum {
