@@ -155,3 +155,4 @@
 | [4108](4108-other-spaces-pass-for-a-duplicate.md) | A log's batch with other counts by status passed for a duplicate |
 | [2262](2262-a-restore-brings-back-an-accepted-gap.md) | A restore brings back an accepted gap |
 | [5150](5150-other-spaces-pay-for-a-lost-batch.md) | A log's batch with other counts by status paid for a lost one |
+| [5352](5352-going-back-refuses-an-honest-replay.md) | After going back to 0.3.0, an honest replay does not pay |
