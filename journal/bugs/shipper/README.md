@@ -349,3 +349,5 @@
 | [5100](5100-a-file-read-again-was-a-gap.md) | A file that a collector read again was a gap |
 | [2971](2971-a-second-start-under-another-path.md) | A second start under another path left a wait |
 | [5101](5101-a-kill-hid-new-requests.md) | A kill with only new requests under way left no mark |
+| [5300](5300-new-lines-were-passed-over-as-old.md) | New lines were passed over as old |
+| [5301](5301-a-late-line-was-a-hole.md) | A late line was taken for a hole |
