@@ -61,3 +61,4 @@
 | [4100](4100-clients-outlived-their-retention.md) | Clients' addresses outlived their retention |
 | [4600](4600-clients-stayed-in-an-outbox.md) | Clients stayed in an outbox past their retention |
 | [4283](4283-small-bodies-took-gigabytes.md) | Small bodies of OTLP took gigabytes |
+| [5450](5450-a-renewal-overwrote-a-join.md) | A renewal overwrote a join |
