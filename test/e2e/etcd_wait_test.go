@@ -20,7 +20,7 @@ import (
 func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 	r := newSerialRig(t, 2, "b1", "b2")
 	var stalled atomic.Bool
-	_, far := r.twoWithOneFarFromEtcd(&stalled)
+	near, far := r.twoWithOneFarFromEtcd(&stalled)
 	resume := make(chan struct{})
 	r.relayed("b1", func(ctx context.Context, request *wire.Request, reply *wire.Reply) {
 		if request.GetReads() != nil && prefixedTell(request, reply) != nil {
@@ -32,6 +32,7 @@ func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 	})
 	far.awaitConnected("b1")
 	far.awaitReady()
+	near.stop() // or it may become the active one, and answer without waiting for etcd
 
 	var askers sync.WaitGroup
 	defer askers.Wait()

@@ -8,4 +8,6 @@
 
 **Test.** With four runs on one core, the old form failed four times and the new one once. A second of real time needs an idle machine, so it is also marked `//test:alone`.
 
+**Also.** In about a third of runs the other coordinator became active, and the test passed even with a wait of 1.5 s put into the product. That coordinator is now stopped first, and eight of eight such runs fail.
+
 **Cost.** About 10 s in CI's last stage.
