@@ -184,4 +184,4 @@
 | [5151](5151-a-region-looked-whole-without-a-removed-shop.md) | A region looked whole without a removed shop whose label was not stored |
 | [5350](5350-an-accepted-gap-in-a-stored-month-is-forgotten.md) | After the upgrade, a removed shop's month with an accepted gap is stored |
 | [5351](5351-a-later-gap-spoils-earlier-months.md) | After the upgrade, one old gap makes a shop's earlier months incomplete for good |
-| [5353](5353-an-old-gap-whose-time-nobody-kept-open.md) | A flaw that was told to 0.3.0, and whose time nobody kept |
+| [5353](5353-an-old-gap-whose-time-nobody-kept-open.md) | A flaw that was told to 0.3.0, and whose time nobody kept (open) |
