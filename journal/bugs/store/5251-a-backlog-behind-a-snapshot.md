@@ -21,6 +21,9 @@ The builds ran side by side on a crowded machine, and took the same time within 
 **What is left.** In the run that we sampled, the process's own memory and code stayed at 422 MB. The rest was pages of spills that a reader had touched, which the system can take back.
 Of the 50 MB above rest, the index takes 20, and the undo log and the logs of changes the remainder.
 
+On the whole fleet, before this fix, the median peak was 460 MB and the worst 942. That branch rose by 300 MB within five seconds, on a quiet host after its backlog, and fell 30 s later. **That is not explained.**
+A reader of the old snapshot that touched all its spills would look so. If that was it, the resident size can still rise as far, in pages that the system can take back. `RssAnon` and `RssFile` would tell.
+
 **Test.** `store.TestAFloodBehindASnapshotStaysOutOfMemory`.
 
 **Cost.** Under a pin that outlasts 393,216 saved rows, each further one is written to the disk: 48 bytes with four counters. That began at two million before.
