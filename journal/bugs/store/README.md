@@ -156,3 +156,6 @@
 | [2262](2262-a-restore-brings-back-an-accepted-gap.md) | A restore brings back an accepted gap |
 | [5150](5150-other-spaces-pay-for-a-lost-batch.md) | A log's batch with other counts by status paid for a lost one |
 | [5352](5352-going-back-refuses-an-honest-replay.md) | After going back to 0.3.0, an honest replay does not pay |
+| [5250](5250-deep-urls-kept-upkeep-reading.md) | A few deep URLs kept upkeep reading all keys |
+| [5251](5251-a-backlog-behind-a-snapshot.md) | A backlog behind a snapshot took a branch to 560 MB |
+| [5252](5252-a-life-had-no-margin.md) | A life's memory had less margin than it varies by |
