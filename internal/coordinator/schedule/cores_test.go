@@ -39,7 +39,7 @@ func (w *world) startOrder(t *testing.T, asked []*Question) (started []*Question
 		open := 0
 		for _, j := range w.jobs {
 			if j.started {
-				open += j.openReads()
+				open += j.openReads(w.now, w.coreWait)
 			}
 		}
 		mostReads = max(mostReads, open)
@@ -59,12 +59,22 @@ func familiarRush() (asked []*Question) {
 
 func TestFewerJobsAreUnderWayWhileRepliesWaitForTheCores(t *testing.T) {
 	t.Parallel()
-	for waits, most := range map[time.Duration]int{0: 7 * 20, time.Second: 3 * 20} {
+	for name, c := range map[string]struct {
+		before, since, now time.Duration
+		most               int
+	}{
+		"idle cores":        {0, 0, 0, 29 * 20},
+		"full a minute ago": {time.Second, time.Minute, 0, 29 * 20},
+		"full a moment ago": {time.Second, 0, 0, 7 * 20},
+		"full cores":        {time.Second, 0, time.Second, 3 * 20},
+	} {
 		w, wait := busyWorld(t, Config{NoUpkeep: true})
-		*wait = waits
+		*wait = c.before
 		w.await(t, &Question{K: 3, Selection: under("k", 29)})
-		if _, open := w.startOrder(t, familiarRush()); open > most || open < most/2 {
-			t.Errorf("with a wait of %v, up to %d reads are open, want about %d", waits, open, most)
+		*wait = c.now
+		w.run(c.since)
+		if _, open := w.startOrder(t, familiarRush()); open > c.most || open < c.most/2 {
+			t.Errorf("%s: up to %d reads are open, want about %d", name, open, c.most)
 		}
 	}
 }
@@ -76,10 +86,35 @@ func TestSomeQuestionsPassARushThatWaitsForTheCores(t *testing.T) {
 		"one that waited elsewhere":  {K: 3, Selection: under("k", 29), Waited: time.Second},
 		"another asker's, last come": {K: 3, Selection: under("k", 29), Asker: "other"},
 	} {
-		w, _ := busyWorld(t, Config{NoUpkeep: true})
+		w, wait := busyWorld(t, Config{NoUpkeep: true})
+		*wait = time.Second
+		w.await(t, &Question{K: 3, Selection: under("k", 98)})
+		*wait = 0
 		started, _ := w.startOrder(t, append(familiarRush(), q))
 		if place := slices.Index(started, q); place > 7 {
 			t.Errorf("%s starts in place %d", name, place)
+		}
+	}
+}
+
+func TestCallsToSilentBranchesHoldUpNoOtherQuestion(t *testing.T) {
+	t.Parallel()
+	for _, waits := range []time.Duration{0, time.Second} {
+		w, wait := busyWorld(t, Config{NoUpkeep: true})
+		for range 20 {
+			w.add(600*time.Millisecond, 100_000, "east", 10)
+		}
+		w.observe()
+		*wait = waits
+		for _, site := range w.sites[:20] {
+			site.silent = true
+		}
+		for i := range 10 {
+			w.Ask(w.now, &Question{K: 3, Selection: under("k", i), Where: in("region", "west"), Wait: time.Minute})
+		}
+		w.run(8 * time.Second)
+		if a, took := w.await(t, &Question{K: 3, Where: in("region", "east")}); len(a.Missing) > 0 || took > 5*time.Second {
+			t.Errorf("with a wait of %v for a core, the healthy branches' answer took %v and lacks %v", waits, took, a.Missing)
 		}
 	}
 }

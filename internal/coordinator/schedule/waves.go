@@ -50,6 +50,7 @@ type waves struct {
 	stretched             time.Time
 	// coreWait is how long a call and its reply then waited for a core.
 	coreWait time.Duration
+	peakWait peakWait
 	// gathered is when the latest group of light jobs starts.
 	gathered time.Time
 	// calm is when the cores were last seen not to be pressed by questions.
@@ -62,6 +63,7 @@ func (s *Scheduler) measureStretch(now time.Time) {
 	if s.config.Backlog != nil {
 		s.coreWait = s.config.Backlog()
 	}
+	s.peakWait.note(now, s.coreWait)
 	s.stretch = 1 + float64(min(s.coreWait, mostBacklog))/float64(portBurst)
 	passed := min(now.Sub(s.stretched).Abs().Seconds(), 1)
 	s.usualStretch += (s.stretch - s.usualStretch) * passed
