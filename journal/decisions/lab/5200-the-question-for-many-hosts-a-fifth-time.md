@@ -15,3 +15,12 @@ One machine cannot say. Stand-ins have no store, so the branch's changes do noth
 - **The pause before each row** is 20 s, where it was 5. A branch that has just been loaded needs some seconds to get ready, and a shop is not loaded just before a rush. `full-upgrade` asks 500 branches as they start.
 - **`full-upgrade`** is new. During it three more clients ask for reports, histories, traffic, comparisons and paths, each every 6 s or so.
 - **A rehearsal** on four hosts comes first. It tries the scripts, and shows what 24 full-size branches of the new code take of one host.
+
+## A second question
+
+Written after the first run, and before any host was borrowed again.
+
+With all up the p99 was 5.3 s, and the slowest questions were in the queue. The last run had 4.1 s, but on another seed and other hosts, so we cannot tell whether the changes gained or lost there. The rule by which jobs wait for the cores has been changed since.
+
+**On the same hosts and seed, what is `full`'s p99 with that change, and with `935504bb`, from before all this work?** The new build also runs `full-faults`.
+Each branch's own memory is recorded apart from its mapped files, to explain the first run's peak of 942 MB.
