@@ -17,6 +17,6 @@ The guess for lines of an earlier release is gone, since nothing can prove it.
 
 **Tests.** `TestNewLinesArePassedOverOnlyWithAGap` and `TestAFileThatIsReadAgainCountsOnceOrIsAGap` are models with two logs, dropped last lines and late lines. `TestAGuessThatIsNotProvedBecomesAGap` and `TestLinesThatArePassedOverAreAGapUnlessTheirWholeFileComesAgain` check the gap.
 
-The real Fluent Bit, restarted with two files of 420,000 lines, was exact in one run of two. In the other, 480 lines counted twice, with a gap, probably a short request with no sample that came before its neighbours. Such a request now joins a run that is being read again, since a wrong guess is no longer silent.
+The real Fluent Bit, restarted with two files of 420,000 lines, was exact in one run of two. In the other, 480 lines counted twice, with a gap, probably a short request with no sample that came before its neighbours. Such a request now joins a run that is being read again, since a wrong guess is no longer silent. Two more runs were exact.
 
 **Cost.** Forgotten lines are a gap if only a part of their file comes again, or if they first came to an earlier release. So an upgrade must compress the rotated log first. Once the outbox has forgotten any record, each costs about 0.2 µs on a busy machine, where bug 5100 measured 0.07.
