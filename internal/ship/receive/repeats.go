@@ -190,7 +190,7 @@ func (m *Memory) sumOf(r Record, timeOf TimeOf) xxh3.Uint128 {
 // position. Call Keep or Forget next. After an error nothing has changed.
 func (m *Memory) Sort(requests []*Request, at Position, past Past, timeOf TimeOf) (s Sorted, _ error) {
 	s.samplesBefore = at.Samples
-	rereader := m.newRereader(at, past, timeOf)
+	rereader := m.newRereader(at, past, timeOf, &s.pieces)
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &s.ofRequests)
 		for i, r := range request.Records {

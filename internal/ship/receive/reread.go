@@ -65,10 +65,12 @@ type rereader struct {
 	at     Position
 	// ends has the run of each first and last line, by its sum.
 	ends map[uint64]Run
+	// pieces has the new records of this commit, which are in no run yet.
+	pieces *pieces
 }
 
-func (m *Memory) newRereader(at Position, past Past, timeOf TimeOf) *rereader {
-	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]Run{}, at: at}
+func (m *Memory) newRereader(at Position, past Past, timeOf TimeOf, pieces *pieces) *rereader {
+	rr := &rereader{Memory: m, Past: past, timeOf: timeOf, ends: map[uint64]Run{}, at: at, pieces: pieces}
 	rr.Rereads = slices.Clone(past.Rereads)
 	for _, r := range past.Runs {
 		rr.ends[r.Head], rr.ends[r.Tail] = r, r
@@ -120,27 +122,64 @@ func (rr *rereader) find(records []Record, hasCome bool) (isOld []bool) {
 
 // findIn adds the records of a stretch to the Rereads of their runs, by the surer signs first.
 func (rr *rereader) findIn(s stretch) {
-	for n, c := range s {
+	for _, c := range s {
 		if run, isEnd := rr.ends[c.Sum.Lo]; isEnd && !c.isTaken {
 			rr.takeIfOne(s, Runs{run}, c)
-		} else if !c.isTaken && (n == 0 || n == len(s)-1) {
-			rr.takeIfOne(s, rr.Rereads.touching(*c.Record), c)
 		}
 	}
-	for n, c := range s {
-		isFirstAndOld := n == 0 && (c.isKnown || rr.records.has[c.Sum] || rr.isTooOldToShow(*c.Record))
-		if !c.isTaken && (isFirstAndOld || isSample(c.Sum) && rr.samples.has[c.Sum]) {
-			rr.takeIfOne(s, rr.Runs.around(*c.Record, rr.unixOf(*c.Record)), c)
+	rr.takeIfUnopposed(s, rr.Rereads.touching(*s[0].Record), s[0])
+	rr.takeIfUnopposed(s, rr.Rereads.touching(*s[len(s)-1].Record), s[len(s)-1])
+	around := func(c *candidate) Runs { return rr.Runs.around(*c.Record, rr.unixOf(*c.Record)) }
+	for _, c := range s {
+		if !c.isTaken && isSample(c.Sum) && rr.samples.has[c.Sum] && !rr.knows(c) {
+			rr.takeIfOne(s, around(c), c)
 		}
 	}
-	rr.takeIfOne(s, rr.rereadAround(s), s[0])
+	if rr.isTooOldToShow(*s[0].Record) {
+		rr.takeIfUnopposed(s, around(s[0]), s[0])
+	}
+	rr.takeIfUnopposed(s, rr.rereadAround(s), s[0])
+	// A remembered line may be a plain retry. It adds to a proof, but says nothing of its neighbours.
+	if c := s[0]; !c.isTaken && rr.knows(c) && !slices.ContainsFunc(rr.fresh(), func(r Run) bool { return r.has(*c.Record) }) {
+		rr.takeIfOne(slices.DeleteFunc(slices.Clone(s), func(c *candidate) bool { return !rr.knows(c) }), around(c), c)
+	}
+}
+
+func (rr *rereader) knows(c *candidate) bool { return c.isKnown || rr.records.has[c.Sum] }
+
+// fresh returns the last runs of this commit's new records.
+func (rr *rereader) fresh() (runs Runs) {
+	for _, p := range rr.pieces.all[max(len(rr.pieces.all)-mostRuns, 0):] {
+		runs = append(runs, p.Run)
+	}
+	return runs
+}
+
+// takeIfUnopposed is takeIfOne for runs that only offsets and times suggest. It leaves a stretch whose
+// unknown lines continue a file, or that has a sample which never came: those are signs of new lines.
+func (rr *rereader) takeIfUnopposed(s stretch, runs Runs, c *candidate) {
+	if len(runs) == 0 || c.isTaken {
+		return
+	}
+	if i := slices.IndexFunc(s, func(c *candidate) bool { return !rr.knows(c) }); i >= 0 {
+		unknown := runOf(*s[i].Record).join(runOf(*s[len(s)-1].Record))
+		if rr.Runs.touch(unknown) || rr.fresh().touch(unknown) {
+			return
+		}
+	}
+	rr.takeIfOne(s, slices.DeleteFunc(runs, func(run Run) bool {
+		neverCame := func(c *candidate) bool {
+			return isSample(c.Sum) && run.has(*c.Record) && !rr.samples.has[c.Sum] && !rr.knows(c)
+		}
+		return !rr.hasLostSamples(run) && slices.ContainsFunc(s, neverCame)
+	}), c)
 }
 
 // rereadAround returns the runs that are being read again, and have the offset and times of a stretch that shows no file.
-// Such a stretch is too short to have a sample, and neither starts nor continues a file.
+// Such a stretch is too short to have a sample, and does not start a file.
 func (rr *rereader) rereadAround(s stretch) (runs Runs) {
 	first, showsFile := *s[0].Record, func(c *candidate) bool { return c.isTaken || isSample(c.Sum) }
-	if !rr.Rereads.HasGuess() || first.Extent.Offset == 0 || slices.ContainsFunc(s, showsFile) || rr.Runs.touch(runOf(first)) {
+	if !rr.Rereads.HasGuess() || first.Extent.Offset == 0 || slices.ContainsFunc(s, showsFile) {
 		return nil
 	}
 	from, to := rr.unixOf(first), rr.unixOf(*s[len(s)-1].Record)
@@ -180,9 +219,9 @@ func (runs Runs) around(r Record, at int64) Runs {
 // hasLostSamples reports whether a run may have lines whose samples are gone too.
 func (rr *rereader) hasLostSamples(run Run) bool { return rr.at.Samples > run.Samples+rr.samples.kept }
 
-// isTooOldToShow reports whether a record lies well within a run that has lost samples, and neither starts nor continues a file.
+// isTooOldToShow reports whether a record lies well within a run that has lost samples, and does not start a file.
 func (rr *rereader) isTooOldToShow(r Record) bool {
-	if r.Extent.Offset == 0 || !slices.ContainsFunc(rr.Runs, rr.hasLostSamples) || rr.Runs.touch(runOf(r)) {
+	if r.Extent.Offset == 0 || !slices.ContainsFunc(rr.Runs, rr.hasLostSamples) {
 		return false
 	}
 	at := rr.unixOf(r)
@@ -215,7 +254,7 @@ func (rr *rereader) take(s stretch, run Run) {
 		if c.isTaken || !reread.Of.has(*c.Record) {
 			continue
 		}
-		c.isTaken, c.isKnown = true, c.isKnown || rr.records.has[c.Sum]
+		c.isTaken, c.isKnown = true, rr.knows(c)
 		isInParts := slices.ContainsFunc(reread.Parts, func(part Run) bool { return part.has(*c.Record) })
 		if c.isKnown && isInParts {
 			continue // it is a retry

@@ -26,7 +26,7 @@ type smallReceiver struct {
 
 func newSmallReceiver(t *testing.T, samples uint64) *smallReceiver {
 	m := &Memory{
-		requests: ring{kept: 1000, spare: 1}, records: ring{kept: 2000, spare: 5000}, samples: ring{kept: samples, spare: 100},
+		requests: ring{kept: 1000, spare: 10}, records: ring{kept: 2000, spare: 5000}, samples: ring{kept: samples, spare: 100},
 		write: func(string, []byte, int64) error { return nil },
 	}
 	for _, r := range []*ring{&m.requests, &m.records, &m.samples} {
@@ -37,10 +37,17 @@ func newSmallReceiver(t *testing.T, samples uint64) *smallReceiver {
 	return &smallReceiver{Memory: m, counts: map[string]int{}}
 }
 
-func (r *smallReceiver) take(requests [][]Record) {
-	for _, records := range requests {
-		r.requests++
-		s, _ := r.Sort([]*Request{{Records: records, Sum: xxh3.Uint128{Hi: r.requests}}}, r.at, r.past, timeOfTestLine)
+func (r *smallReceiver) take(requests [][]Record) { r.takeInCommits(requests, 1) }
+
+// takeInCommits takes so many requests at a time. No two have the same body.
+func (r *smallReceiver) takeInCommits(requests [][]Record, size int) {
+	for some := range slices.Chunk(requests, size) {
+		var commit []*Request
+		for _, records := range some {
+			r.requests++
+			commit = append(commit, &Request{Records: records, Sum: xxh3.Uint128{Hi: r.requests}})
+		}
+		s, _ := r.Sort(commit, r.at, r.past, timeOfTestLine)
 		r.Keep(s, &r.at)
 		r.past = s.Past
 		r.past.Runs, _ = s.Past.Runs.With(s, timeOfTestLine, time.Now())
@@ -156,11 +163,35 @@ func TestNewLinesArePassedOverOnlyWithAGap(t *testing.T) {
 	}
 }
 
-// The next file has the offsets and times of one that is read again in part, so its lines may be taken for that one's.
+// Just after a rotation a sender repeats requests of either file, perhaps with more lines, and perhaps within one commit.
+func TestARetryCostsNoNewLines(t *testing.T) {
+	for seed := range uint64(tier.Size(48, 400)) {
+		m := &fileMaker{Rand: rand.New(rand.NewPCG(seed, 0)), at: 100_000, isEven: seed&1 != 0}
+		old, next, r := m.file(3000, 10), m.file(1500, 10), newSmallReceiver(t, 1000)
+		r.take([][]Record{old})
+		var requests [][]Record
+		for from, size := 0, 1+m.IntN(100); from < len(next); from += size {
+			to := min(from+size, len(next))
+			requests = append(requests, next[from:to])
+			switch m.IntN(5) {
+			case 0:
+				requests = append(requests, next[from:to])
+			case 1:
+				requests = append(requests, next[from:min(to+size, len(next))])
+			case 2:
+				requests = append(requests, old[len(old)-size:])
+			}
+		}
+		r.takeInCommits(requests, 1+m.IntN(5))
+		r.check(t, seed, false, old, next)
+	}
+}
+
+// A file is read again only in part. The next has the same offsets and times, and sends lines that may be taken for that one's.
 func TestAGuessThatIsNotProvedBecomesAGap(t *testing.T) {
 	m := &fileMaker{Rand: rand.New(rand.NewPCG(1, 0)), at: 100_000, isEven: true}
 	first, next, r := m.file(3000, 10), m.file(20, 10), newSmallReceiver(t, 1000)
-	r.take([][]Record{first, next[:10], first[:10], next[10:]})
+	r.take([][]Record{first, next[:5], first[:10], next[10:]})
 	if rest, unproved := r.past.Rereads.GiveUp(time.Minute, time.Now()); len(unproved) > 0 || !rest.HasGuess() {
 		t.Errorf("it does not wait for the rest of the file: %v", unproved)
 	}
