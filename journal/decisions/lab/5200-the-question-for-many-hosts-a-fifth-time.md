@@ -22,5 +22,5 @@ Written after the first run, and before any host was borrowed again.
 
 With all up the p99 was 5.3 s, and the slowest questions were in the queue. The last run had 4.1 s, but on another seed and other hosts, so we cannot tell whether the changes gained or lost there. The rule by which jobs wait for the cores has been changed since.
 
-**On the same hosts and seed, what is `full`'s p99 with that change, and with `935504bb`, from before all this work?** The new build also runs `full-faults`.
+**On the same hosts and seed, what is `full`'s p99 with that change, and with `935504bb`, from before all this work?** The new build also runs `full-faults` and `full-crash`.
 Each branch's own memory is recorded apart from its mapped files, to explain the first run's peak of 942 MB.
