@@ -99,3 +99,4 @@
 | [4276](4276-a-branch-that-sent-pages-was-late.md) | A branch that was sending pages was called late |
 | [4603](4603-one-slow-link-holds-up-all-totals-open.md) | One slow link holds up the totals of every shop (open) |
 | [2303](2303-a-gap-between-compared-windows.md) | A gap between compared windows takes bounds away |
+| [5400](5400-silent-branches-held-all-questions.md) | One question that waited for silent branches held up all others |

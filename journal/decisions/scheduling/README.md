@@ -49,3 +49,4 @@
 | [4900](4900-what-a-successor-pays-for.md) | What a successor pays for, and why an answer still takes over 100 ms |  |
 | [4801](4801-jobs-wait-for-the-cores-once.md) | Jobs wait for the cores once |  |
 | [4850](4850-rounds-that-waited-for-failing-branches.md) | Rounds that waited for failing branches |  |
+| [5401](5401-a-limit-only-for-full-cores.md) | Jobs wait only for cores that have lately been full |  |
