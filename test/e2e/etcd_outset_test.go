@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,17 +18,18 @@ import (
 )
 
 // A slowRead is a fleet in which far's line to etcd can be held. Only the branch w is at near alone.
-// So far learns of near's changes by its read, and not before.
+// So far learns of near's changes by its read, and not before. The branch z is away, and the questions ask for it.
 type slowRead struct {
 	*rig
 	near, far, a1, a2 node
 	stalled           atomic.Bool
+	where             string
 }
 
 func unheard(c *coordinator.Config) { c.Advertise = "127.0.0.1:1" }
 
 func newSlowRead(t *testing.T, near ...func(*coordinator.Config)) *slowRead {
-	s := &slowRead{rig: newSerialRig(t, 2, "a1", "a2", "w")}
+	s := &slowRead{rig: newSerialRig(t, 2, "a1", "a2", "w", "z"), where: "&where=region=a&where=region=z"}
 	etcd := s.stallableEtcd(&s.stalled)
 	s.near, s.far = s.coordinator(0, append(near, answeringAlone)...), s.farFromEtcd(1, etcd)
 	s.a1, s.a2 = s.branch("a1", s.dialling(1)), s.branch("a2", s.dialling(1))
@@ -39,10 +41,14 @@ func newSlowRead(t *testing.T, near ...func(*coordinator.Config)) *slowRead {
 	return s
 }
 
-// outlastHellos returns once far no longer holds rounds back for the branches that have connected so far.
-func (s *slowRead) outlastHellos() {
-	time.Sleep(5 * time.Second)
-	s.far.top("where=region=a")
+// leaveOutZ closes the branch that is away, and has the questions ask for the open ones.
+func (s *slowRead) leaveOutZ() {
+	s.closeBranch(s.far, "z")
+	s.where += "&where=open=now"
+}
+
+func (s *slowRead) closeBranch(at node, name string) {
+	must(at.api.ChangeClosures(s.Context(), client.ClosureChange{Branches: []string{name}, Closure: client.Closure{Since: time.Now().Add(-time.Hour)}}))(s)
 }
 
 // A gist is what two replies to one question have in common, if the branches have taken nothing in between.
@@ -56,12 +62,15 @@ type gist struct {
 	Items         []struct{ Key, Lower, Upper, Total any }
 	Lower         any
 	Groups        []struct{ Name, Counters any }
-	Points        []struct{ Status any }
+	Points        []struct {
+		Status  any
+		Missing []struct{ Branch, Reason string }
+	}
 }
 
 type slowReply struct {
 	gist
-	code, earlierRounds int
+	code, rounds, earlierRounds int
 }
 
 var everyKindOfQuestion = []string{
@@ -69,14 +78,15 @@ var everyKindOfQuestion = []string{
 }
 
 func (s *slowRead) ask(question string) (got slowReply) {
-	code, text := s.far.do("GET", "/v1/"+question+"&wait=1s&where=region=a", "")
+	code, text := s.far.do("GET", "/v1/"+question+"&wait=1s"+s.where, "")
 	var rounds struct {
+		Rounds  int
 		Earlier int `json:"earlier_rounds"`
 	}
 	if err := errors.Join(json.Unmarshal([]byte(text), &rounds), json.Unmarshal([]byte(text), &got.gist)); err != nil && code == 200 {
 		s.Errorf("%s: %v", question, err)
 	}
-	got.code, got.earlierRounds = code, rounds.Earlier
+	got.code, got.rounds, got.earlierRounds = code, rounds.Rounds, rounds.Earlier
 	return got
 }
 
@@ -150,58 +160,85 @@ func (s *slowRead) acceptLoss() {
 	must(s.near.api.AcceptLoss(s.Context(), "a2", "the disk died"))(s)
 }
 
-func TestRoundsGoAheadOfASlowReadAndStandOnlyIfItChangesNothing(t *testing.T) {
-	setRoster := func(text string) func(*slowRead) {
-		return func(s *slowRead) {
-			must(s.near.api.SetRoster(s.Context(), []byte("name,kbps,region\nw,100000,w\n"+text), client.RosterEdit{Overwrite: true, Remove: true}))(s)
+func settingRoster(text string) func(*slowRead) {
+	return func(s *slowRead) {
+		must(s.near.api.SetRoster(s.Context(), []byte("name,kbps,region\nw,100000,w\nz,100000,z\n"+text), client.RosterEdit{Overwrite: true, Remove: true}))(s)
+	}
+}
+
+var changesBehindASlowRead = map[string]struct {
+	change func(*slowRead)
+	// want is the summary of a ranking of region a.
+	want string
+	// stands means that rounds which went ahead are not repeated, and takesAway that far loses a branch before its read.
+	stands, takesAway bool
+}{
+	"nothing":           {change: func(s *slowRead) { s.a1.send("p", 2, "/a", 1) }, want: "exact /b=10 /a=2", stands: true},
+	"a branch is added": {change: settingRoster("a1,100000,a\na2,100000,a\na3,100000,a\n"), want: "incomplete a3:unreachable"},
+	"one is removed":    {change: settingRoster("a1,100000,a\n"), want: "exact /a=1"},
+	"one is relabelled": {change: settingRoster("a1,100000,x\na2,100000,a\n"), want: "exact /b=10"},
+	"one is closed":     {change: func(s *slowRead) { s.closeBranch(s.near, "a2") }, want: "exact /b=10 /a=1"},
+	"one is revoked": {change: func(s *slowRead) {
+		s.near.wantReply("POST", "/v1/revocations", revoking(s.serialOf("a2")), 200, "")
+	}, want: "incomplete a2:unreachable"},
+	"a setting is changed": {change: func(s *slowRead) {
+		must(s.near.api.SetSettings(s.Context(), client.Settings{MinCoverage: "30%"}))(s)
+	}, want: "exact /b=10 /a=1"},
+	"a counted batch is lost": {change: (*slowRead).loseCountedBatch, want: "incomplete a2:behind"},
+	"a loss is accepted":      {change: (*slowRead).acceptLoss, want: "incomplete a2:unreachable", takesAway: true},
+}
+
+// wantAsAfterTheRead checks the ranking of region a, and that each kind of question now gets the reply that it got through the slow read.
+func (s *slowRead) wantAsAfterTheRead(replies []slowReply, ranking string, mayBeKept bool) {
+	if got := summary(must(s.far.api.Top(s.Context(), client.Question{Where: []string{"region=a"}, Wait: time.Second}))(s)); !strings.HasPrefix(got, ranking) {
+		s.Errorf("after the read the answer is %q, want %q", got, ranking)
+	}
+	for i, got := range replies {
+		question := everyKindOfQuestion[i]
+		// A kept answer may be from before the batch.
+		if want := s.ask(question); got.code != 200 || want.code != 200 || !reflect.DeepEqual(got.gist, want.gist) && !(mayBeKept && i == 2) {
+			s.Errorf("%s got %+v, and after the read %+v", question, got, want)
 		}
 	}
-	for name, c := range map[string]struct {
-		change func(*slowRead)
-		// want is the summary of a ranking.
-		want   string
-		stands bool
-	}{
-		"nothing":           {func(s *slowRead) { s.a1.send("p", 2, "/a", 1) }, "exact /b=10 /a=2", true},
-		"a branch is added": {setRoster("a1,100000,a\na2,100000,a\na3,100000,a\n"), "incomplete a3:unreachable", false},
-		"one is removed":    {setRoster("a1,100000,a\n"), "exact /a=1", false},
-		"one is relabelled": {setRoster("a1,100000,x\na2,100000,a\n"), "exact /b=10", false},
-		"one is closed": {func(s *slowRead) {
-			must(s.near.api.ChangeClosures(s.Context(), client.ClosureChange{Branches: []string{"a2"}, Closure: client.Closure{Since: time.Now().Add(-time.Hour)}}))(s)
-		}, "exact /b=10 /a=1", false},
-		"one is revoked": {func(s *slowRead) {
-			s.near.wantReply("POST", "/v1/revocations", revoking(s.serialOf("a2")), 200, "")
-		}, "incomplete a2:unreachable", false},
-		"a setting is changed": {func(s *slowRead) {
-			must(s.near.api.SetSettings(s.Context(), client.Settings{MinCoverage: "30%"}))(s)
-		}, "exact /b=10 /a=1", false},
-		"a counted batch is lost": {func(s *slowRead) {
-			s.a1.stop() // or the rounds would wait
-			s.loseCountedBatch()
-			s.far.await("a1", client.StateDown)
-		}, "incomplete a1:unreachable a2:behind", false},
-		"a loss is accepted": {(*slowRead).acceptLoss, "incomplete a2:unreachable", false},
-	} {
+}
+
+func TestWithABranchAwayRoundsGoAheadOfASlowReadAndStandOnlyIfItChangesNothing(t *testing.T) {
+	for name, c := range changesBehindASlowRead {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, replies := untilInTime(t, func() (*slowRead, []slowReply) {
 				s := newSlowRead(t, unheard)
-				s.outlastHellos()
 				answered := s.rankings()
 				return s, s.askThrough(func() { c.change(s) }, func() { s.awaitRounds(answered) })
 			})
-			if got := summary(must(s.far.api.Top(t.Context(), client.Question{Where: []string{"region=a"}, Wait: time.Second}))(t)); !strings.HasPrefix(got, c.want) {
-				t.Errorf("after the read the answer is %q, want %q", got, c.want)
-			}
-			for i, got := range replies {
-				question := everyKindOfQuestion[i]
-				// A kept answer may be from before the batch.
-				if want := s.ask(question); got.code != want.code || !reflect.DeepEqual(got.gist, want.gist) && !(c.stands && i == 2) {
-					t.Errorf("%s got %+v, and after the read %+v", question, got, want)
-				}
-			}
+			s.wantAsAfterTheRead(replies, c.want, c.stands)
 			if repeated := replies[0].earlierRounds+replies[1].earlierRounds+replies[3].earlierRounds > 0; repeated == c.stands {
 				t.Errorf("the replies are %+v", replies)
+			}
+		})
+	}
+}
+
+// giveRoundsTime lets questions outwait the 0.1 s after which rounds could go ahead. Rounds that wait give no sign of it.
+func giveRoundsTime() { time.Sleep(time.Second) }
+
+func TestWithAllBranchesReachableASlowReadRepeatsNoRounds(t *testing.T) {
+	for name, c := range changesBehindASlowRead {
+		if c.takesAway {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, replies := untilInTime(t, func() (*slowRead, []slowReply) {
+				s := newSlowRead(t, unheard)
+				s.leaveOutZ()
+				return s, s.askThrough(func() { c.change(s) }, giveRoundsTime)
+			})
+			s.wantAsAfterTheRead(replies, c.want, c.stands)
+			for i, got := range replies {
+				if got.rounds > 3 || got.earlierRounds > 0 {
+					t.Errorf("%s took %d rounds, %d of them before it was asked again", everyKindOfQuestion[i], got.rounds, got.earlierRounds)
+				}
 			}
 		})
 	}
@@ -217,7 +254,6 @@ func TestRoundsStandThoughAnotherCoordinatorHasSeenLaterBatches(t *testing.T) {
 		for _, c := range []node{s.near, s.far, s.near, s.far, s.near, s.far} {
 			c.awaitTop("where=name=a2", "exact /b=10")
 		}
-		s.outlastHellos()
 		answered := s.rankings()
 		return s, s.askThrough(func() {}, func() {
 			s.awaitRounds(answered)
@@ -226,7 +262,11 @@ func TestRoundsStandThoughAnotherCoordinatorHasSeenLaterBatches(t *testing.T) {
 		})
 	})
 	for i, got := range replies {
-		if got.Status != "exact" || got.earlierRounds > 0 {
+		missing := got.Missing
+		for _, point := range got.Points {
+			missing = append(missing, point.Missing...)
+		}
+		if missing = slices.Compact(missing); len(missing) != 1 || missing[0].Branch != "z" || got.earlierRounds > 0 {
 			t.Errorf("%s got %+v", everyKindOfQuestion[i], got)
 		}
 	}
@@ -236,6 +276,7 @@ func TestRoundsWaitForAChangeThatAnotherCoordinatorTellsOf(t *testing.T) {
 	t.Parallel()
 	_, replies := untilInTime(t, func() (*slowRead, []slowReply) {
 		s := newSlowRead(t)
+		s.where = "&where=region!=w" // the change removes z
 		s.eventually(func() error {
 			if all := must(s.far.api.Coordinators(t.Context()))(t).Coordinators; len(all) < 2 || all[1].Role == client.RoleUnreachable {
 				return errors.New("far does not hear near")
@@ -243,23 +284,11 @@ func TestRoundsWaitForAChangeThatAnotherCoordinatorTellsOf(t *testing.T) {
 			return nil
 		})
 		return s, s.askThrough(func() {
-			must(s.near.api.SetRoster(t.Context(), rosterOf("a1", "w"), client.RosterEdit{Remove: true}))(t)
+			must(s.near.api.SetRoster(t.Context(), rosterOf("a1", "a2", "w"), client.RosterEdit{Remove: true}))(t)
 			time.Sleep(time.Second) // for a beat
-		}, func() { time.Sleep(time.Second) })
+		}, giveRoundsTime)
 	})
 	if got := replies[0]; got.Status != "exact" || got.RosterVersion != 2 || got.earlierRounds > 0 {
-		t.Errorf("the answer is %+v", got)
-	}
-}
-
-func TestRoundsWaitIfABranchHasJustReturnedAndNoneIsAway(t *testing.T) {
-	t.Parallel()
-	_, replies := untilInTime(t, func() (*slowRead, []slowReply) {
-		s := newSlowRead(t, unheard)
-		s.outlastHellos()
-		return s, s.askThrough(s.loseCountedBatch, func() { time.Sleep(time.Second) })
-	})
-	if got := replies[0]; len(got.Missing) != 1 || got.Missing[0].Reason != string(client.Behind) || got.earlierRounds > 0 {
 		t.Errorf("the answer is %+v", got)
 	}
 }

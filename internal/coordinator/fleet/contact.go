@@ -22,5 +22,13 @@ func (f *Fleet) LastHello(name string) time.Time {
 	return b.greeted
 }
 
-// IsUp reports whether a branch could be counted when it was last judged.
-func (f *Fleet) IsUp(name string) bool { return f.branch(name).up.Load() != nil }
+// IsAway reports whether a branch cannot be asked. One that is behind can.
+func (f *Fleet) IsAway(name string) bool {
+	b := f.branch(name)
+	if b.up.Load() != nil {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.judge().usable
+}

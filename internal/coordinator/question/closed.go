@@ -25,6 +25,8 @@ import (
 // These are the two sides of client.OpenNow.
 const openLabel, openValue = "open", "now"
 
+var errScopeChanged = errors.New("the store's read has changed which branches are left out as closed")
+
 // An openScope is a question's branches once closures are taken into account.
 type openScope struct {
 	where   map[string][]string
@@ -167,7 +169,7 @@ func (svc *Service) heardClosed(q *Request) map[string]time.Time {
 
 // verifiedAmongOpen is verified for the branches that closures leave, and also returns the others.
 // The store is read only once a question has begun, and may show that a branch has been reopened or
-// heard from. So the choice is made again at the end, and the question repeated if that differs.
+// heard from. So the choice is made again after the read and at the end, and the question begins again if that differs.
 func verifiedAmongOpen[A any](ctx context.Context, svc *Service, q *Request, ask func(context.Context, *schedule.Question) (A, error),
 	parts func(A) []proof.Part) (none A, _ []client.ClosedBranch, _ *client.Unverified, _ error) {
 	sent, asked := *q, svc.Now()
@@ -175,10 +177,11 @@ func verifiedAmongOpen[A any](ctx context.Context, svc *Service, q *Request, ask
 	for _, byWindow := range []bool{true, true, false} {
 		scope := svc.openScope(q, asked, byWindow)
 		sent.Where = scope.where
+		sent.scopeHasChanged = func() bool { return !scope.equal(svc.openScope(q, asked, byWindow)) }
 		got, doubt, err := verified(ctx, svc, sent, ask, parts)
 		isRefused := errors.Is(err, answer.ErrWhere)
 		switch {
-		case (err == nil || isRefused) && !scope.equal(svc.openScope(q, asked, byWindow)):
+		case errors.Is(err, errScopeChanged), (err == nil || isRefused) && sent.scopeHasChanged():
 			sent.Sequel = true
 		case isRefused && scope.isEmpty:
 			return none, nil, nil, fmt.Errorf("%w: every branch that was asked for is closed", answer.ErrWhere)

@@ -98,6 +98,8 @@ type Request struct {
 	period totals.Period
 	// lookups counts how often the engine was asked for this part.
 	lookups int
+	// scopeHasChanged reports whether other branches would now be left out as closed. verifiedAmongOpen sets it.
+	scopeHasChanged func() bool
 	// course is set by Ask, and shared by the copies that ask the request's parts.
 	*course
 }

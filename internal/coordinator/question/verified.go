@@ -20,7 +20,7 @@ import (
 )
 
 // A 429 must come within a second, so a question waits only holdAfter for the store to be read before it is
-// admitted or refused. Its rounds then go ahead, unless the read is known to bring a change: they would only have to be repeated.
+// admitted or refused. Its rounds wait for the rest of the read, unless goAhead lets them begin.
 const holdAfter = 100 * time.Millisecond
 
 // Outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
@@ -79,15 +79,13 @@ func (svc *Service) Enforce() {
 }
 
 // goAhead returns what a question's rounds rest on if they begin now, or nil if they are to wait until its read has ended.
+//
+// Rounds that go ahead may have to be repeated, and a question whose branches are all reachable is promised three.
+// So one of its branches must be away, and no change may be known to be coming: that could remove or close this very branch.
 func (svc *Service) goAhead(q *Request, readEnded <-chan struct{}) *roster.Outset {
 	outset := svc.Ledger.Outset()
-	if outset == nil || svc.Peers != nil && svc.Peers.MostChanges() > svc.Ledger.Changes() {
-		return nil
-	}
-	// The read may well break the mark of a branch that has just returned. If none is away, the question is promised three rounds.
-	hasReturned := func(name string) bool { return svc.Fleet.LastHello(name).After(outset.Known) }
-	isAway := func(name string) bool { return !svc.Fleet.IsUp(name) }
-	if names := svc.chosenOnRoster(q); slices.ContainsFunc(names, hasReturned) && !slices.ContainsFunc(names, isAway) {
+	if outset == nil || svc.Peers != nil && svc.Peers.MostChanges() > svc.Ledger.Changes() ||
+		!slices.ContainsFunc(svc.chosenOnRoster(q), svc.Fleet.IsAway) {
 		return nil
 	}
 	svc.Enforce()
@@ -168,6 +166,9 @@ func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(
 		defer close(readEnded)
 		var err error
 		footing, err = svc.begin(asking)
+		if err == nil && q.scopeHasChanged() {
+			err = errScopeChanged
+		}
 		if err != nil {
 			refuse(err)
 			return

@@ -70,11 +70,7 @@ func (l *Ledger) startRead() *sharedReading {
 		l.mu.Lock()
 		l.nextRead = nil
 		l.mu.Unlock()
-		began := time.Now()
 		r.err = l.reads.note(l.sync(context.Background()))
-		if r.err == nil {
-			l.lastRead.Store(&began)
-		}
 		close(r.done)
 	}()
 	return r

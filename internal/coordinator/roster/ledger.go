@@ -56,8 +56,6 @@ type Ledger struct {
 	retractions atomic.Uint64
 	// absorbed counts the reads that have brought marks.
 	absorbed atomic.Uint64
-	// lastRead is when the last shared read that succeeded began, or nil.
-	lastRead atomic.Pointer[time.Time]
 	// readDue and saveDue wake Run.
 	readDue, saveDue chan struct{}
 	reads, writes    health

@@ -1,6 +1,6 @@
 package roster
 
-// A question whose read of the store is slow, as during etcd's election, begins its rounds on what the ledger has.
+// A question whose read of the store is slow, as during etcd's election, may begin its rounds on what the ledger has.
 // They stand if they would have come out the same after the read:
 //
 //   - The state is unchanged, and with it the roster, the closures, the settings and the revocations.
@@ -15,19 +15,18 @@ import (
 
 // An Outset is what the ledger had when a question began its rounds, before the store was read for it.
 type Outset struct {
-	// It was taken At some time. Other coordinators had most likely stored all that they saw before Known, and the ledger has that.
-	At, Known time.Time
-	view      *view
-	breaks    uint64
+	At     time.Time
+	view   *view
+	breaks uint64
 }
 
 // Outset returns nil if the ledger already has a sign that a read will change its state, or will fail.
 func (l *Ledger) Outset() *Outset {
-	read, view, breaks := l.lastRead.Load(), l.view.Load(), l.Breaks()
-	if l.copy == nil || read == nil || view.outdated != nil || l.reads.trouble() != nil || len(l.shownSoFar()) > 0 {
+	o := &Outset{time.Now(), l.view.Load(), l.Breaks()}
+	if l.copy == nil || o.view.outdated != nil || l.reads.trouble() != nil || len(l.shownSoFar()) > 0 {
 		return nil
 	}
-	return &Outset{time.Now(), read.Add(-2 * maxRest), view, breaks}
+	return o
 }
 
 // Upholds reports whether the question's read leaves valid the rounds that it began at an outset. Counted names the branches whose snapshots those took.

@@ -3,7 +3,7 @@
 **The problem.** Each question read the fleet's store before its first round. So etcd's election, of 1 to 2 s, stopped every question, and they all began together when it ended.
 The roofline is the longer of the election and the rounds, plus one write. The wait was their sum.
 
-**The design.** A question still waits 0.1 s for its read, so nothing changes while etcd is well. Then its rounds begin on what the ledger has (`roster.Outset`), and only its answer waits.
+**The design.** A question still waits 0.1 s for its read, so nothing changes while etcd is well. Then, if a branch that it needs is away, its rounds begin on what the ledger has (`roster.Outset`), and only its answer waits.
 When the read has ended, the rounds stand if they would have come out the same after it. Otherwise the question is asked again, once, and counts them in `earlier_rounds`.
 
 ## Why the promises hold
@@ -28,13 +28,13 @@ They are also void if such a branch has said hello again since its snapshot, sin
 Two limits stay. One is known: two machines with one identity at different coordinators. And a tip hands on only three of the stretches that it follows, the longest first.
 So the trace of a replay can be dropped if, all within one slow read, a branch that this coordinator wrongly counted has its replay without learning of its loss, is seen, says hello elsewhere, and is seen again.
 
-**P29.** Rounds are repeated only if the read brings a change or a break, and they do not go ahead if a change is known to be coming: a branch has shown a later stamp, or another coordinator's beat has a higher number.
-A beat leaves within 50 ms of a change, and the question has waited 100.
+**P29.** Three rounds are promised only while all branches are reachable, so rounds go ahead only if one that the question needs is away. One that it leaves out as closed does not count, nor does one that is behind.
+Any other question waits for its read. A first version tried to foresee every repeat, and failed: [bug 5500](../../bugs/fleet/5500-rounds-were-repeated-with-all-branches-reachable.md).
 
-A break comes from a branch that has restarted or connected anew. If that was during the question, the branch was not reachable throughout. If it was shortly before, the branch has said hello here.
-So a question whose branches are all up does not go ahead if one of them has said hello since 5 s before the last read, which is twice the time in which the others store their marks. With a branch away, no number of rounds is promised, and it does go ahead: a large fleet nearly always has one that has just returned.
+Nor do rounds go ahead if a change is known to be coming: a branch has shown a later stamp, or another coordinator's beat has a higher number. The change may remove or close the very branch that is away, and leave a question that is promised three rounds.
+A beat leaves within 50 ms of a change, and the question has waited 100. What is left is such a removal or closure during the question, or at a coordinator that this one does not hear.
 
-What is left needs a slow read, and an administrator's change that is made during the question, or by a coordinator that this one does not hear. A coordinator that stores its marks over 5 s late, or two that both connect anew within one read, can also cause a repeat.
+**What the rule costs.** With all branches reachable, an election again delays the rounds: the wait is the sum of the two, not the longer. A fleet with one shop away keeps the gain, for questions that need that shop.
 
 ## Options
 
@@ -45,6 +45,7 @@ What is left needs a slow read, and an administrator's change that is made durin
 | Repeat unless the marks' epochs are unchanged | wrong: a slow coordinator may store an ended process's batches after both know the next |
 | Poll the branches again after the read | a fourth round trip, and wrong after a replay |
 | Continue only a mark with one tip | a coordinator that starts gives every branch a second tip for some seconds, so a rolling upgrade would repeat questions |
+| With all branches up, go ahead unless one has just said hello | breaks P29 by a hello at another coordinator, or an administrator's change |
 | Refuse with 503, in place of repeating | keeps P29 to the letter, but a refusal is an infinite wait |
 
 ## The write that outlasted the election
@@ -64,7 +65,7 @@ Under load it is nearly always a write that is held up. What is left with a paus
 ## Tests
 
 - `TestASnapshotLacksNothingOfAMarkThatIsOnlyContinued` plays 10,000 histories of three coordinators, reverts, restarts and replays.
-- `etcd_outset_test.go` holds the store under nine kinds of change, and compares each kind of question with the same one after the read.
+- `etcd_outset_test.go` holds the store under nine kinds of change, and compares each kind of question with the same one after the read. With a branch away the rounds must go ahead, and with none they must not be repeated.
 - `lab check` draws `election`, on three members.
 
 **The stand-ins now name their stretch,** as real branches do. Without that, each coordinator's tips were apart for good, and each call named them. That should make runs with two coordinators a little cheaper. We did not measure it alone, but with it and all else an answer took 114 to 123 ms, against 116 to 126.
