@@ -266,7 +266,8 @@ func TestRoundsStandThoughAnotherCoordinatorHasSeenLaterBatches(t *testing.T) {
 		for _, point := range got.Points {
 			missing = append(missing, point.Missing...)
 		}
-		if missing = slices.Compact(missing); len(missing) != 1 || missing[0].Branch != "z" || got.earlierRounds > 0 {
+		missing = slices.Compact(missing)
+		if len(missing) != 1 || missing[0].Branch != "z" || got.earlierRounds > 0 {
 			t.Errorf("%s got %+v", everyKindOfQuestion[i], got)
 		}
 	}
