@@ -185,3 +185,4 @@
 | [5350](5350-an-accepted-gap-in-a-stored-month-is-forgotten.md) | After the upgrade, a removed shop's month with an accepted gap is stored |
 | [5351](5351-a-later-gap-spoils-earlier-months.md) | After the upgrade, one old gap makes a shop's earlier months incomplete for good |
 | [5353](5353-an-old-gap-whose-time-nobody-kept-open.md) | A flaw that was told to 0.3.0, and whose time nobody kept (open) |
+| [5500](5500-rounds-were-repeated-with-all-branches-reachable.md) | Rounds were repeated with all branches reachable |
