@@ -35,12 +35,26 @@ func TestARenewalLeavesTheFileOfAJoinThatOvertookIt(t *testing.T) {
 	}
 }
 
-func TestARenewalIsSavedOnlyOnceTheFolderIsUnlocked(t *testing.T) {
+func TestARenewalIsSavedOnlyOnceTheFileIsUnlocked(t *testing.T) {
 	coordinator := copyOf(t, must(Init(t.TempDir())).Path(Coordinator))
 	b := join(t, coordinator, "b0", "")
-	folder := must(lock(filepath.Dir(b.path), durable.Lock))
+	file := must(lock(b.path, durable.Lock))
 	must(0, renew(b, coordinator, ""))
 	wantError(t, "during a join", b.RenewalError(), "only in memory")
-	must(0, errors.Join(durable.Unlock(folder), folder.Close()))
+	must(0, errors.Join(durable.Unlock(file), file.Close()))
 	wantError(t, "after it", b.RenewalError(), "")
+}
+
+func TestABundleIsReplacedInAFolderThatAStoreHasLocked(t *testing.T) {
+	coordinator := copyOf(t, must(Init(t.TempDir())).Path(Coordinator))
+	b, joined := join(t, coordinator, "b0", ""), join(t, coordinator, "b0", "")
+	defer must(lock(filepath.Dir(b.path), durable.Lock)).Close()
+	must(0, renew(b, coordinator, ""))
+	if err := b.RenewalError(); err != nil {
+		t.Fatal("the renewal was not saved:", err)
+	}
+	must(0, publishJoin(joined.path, b.path))
+	if !must(Load(b.path)).Certificate().Equal(joined.Certificate()) {
+		t.Error("the join's bundle is not in place")
+	}
 }

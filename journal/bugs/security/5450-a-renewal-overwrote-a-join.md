@@ -6,8 +6,8 @@
 
 **Cause.** A renewal saw that the file was unchanged, wrote and synced its own, and then renamed that into place. A join that landed during the sync was overwritten. The retry of a renewal that could not be saved had the same gap.
 
-**Fix.** A renewal looks at the file just before its rename, and leaves one that has another identity. It and the join lock the folder for that step. The branch does not wait for the lock: it uses the renewal from memory, and saves it at its next look.
+**Fix.** A renewal looks at the file just before its rename, and leaves one that has another identity. It and the join lock the old file for that step. The branch does not wait for the lock: it uses the renewal from memory, and saves it at its next look.
 
-**Test.** `pki.TestARenewalLeavesTheFileOfAJoinThatOvertookIt` and `pki.TestARenewalIsSavedOnlyOnceTheFolderIsUnlocked`.
+**Test.** `pki.TestARenewalLeavesTheFileOfAJoinThatOvertookIt` and `pki.TestARenewalIsSavedOnlyOnceTheFileIsUnlocked`.
 
 **Cost, and what is left.** A renewal reads two more small files. A bundle that is copied in by hand takes no lock, so it can still land between the look and the rename, but no sync lies between those now.
