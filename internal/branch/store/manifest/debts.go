@@ -50,6 +50,8 @@ func (l *Manifest) addRepair(e *Event) {
 	case e.Accept:
 		l.forgive()
 	}
+	// Published manifests share this map. One copy serves for all of the event's producers, who may be thousands.
+	l.LastLoss().LinesOf = maps.Clone(l.LastLoss().LinesOf)
 	for _, debt := range slices.AppendSeq(lacking, maps.Keys(e.Due)) {
 		producer := debt
 		if reporter, ok := repair.Reporter(debt); ok {

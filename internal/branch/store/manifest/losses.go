@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/core/item"
@@ -33,7 +34,7 @@ type loss struct {
 	Mendable bool `json:"mendable,omitempty"`
 	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
 	LinesFrom int64 `json:"lines_from,omitempty"`
-	// LinesOf says, while it is Ongoing, which debt LinesFrom is for. What no replay can undo is under "". It is replaced and never changed.
+	// LinesOf says, while it is Ongoing, which debt LinesFrom is for. What no replay can undo is under "". Copy it before a change.
 	LinesOf map[string]int64 `json:"lines_of,omitempty"`
 	// Moved spans the batches that may be replays, and count at their second arrival.
 	Moved item.Span `json:"moved,omitzero"`
@@ -91,15 +92,17 @@ func (l *Manifest) dropBareLoss() {
 }
 
 // loseLines has the ongoing loss cover the lines and gaps from a second on, until a debt is paid.
+// It changes LinesOf in place, so the caller must have made that its own.
 func (l *Manifest) loseLines(debt string, from int64) {
 	lost := l.LastLoss()
 	if !lost.Ongoing || from == 0 {
 		return
 	}
-	all := map[string]int64{"": lost.LinesFrom}
-	maps.Copy(all, lost.LinesOf)
-	all[debt] = earlierOf(all[debt], from)
-	lost.LinesOf, lost.LinesFrom = all, earlierOf(lost.LinesFrom, from)
+	if _, has := lost.LinesOf[""]; !has {
+		lost.LinesOf = CloneMap(lost.LinesOf)
+		lost.LinesOf[""] = lost.LinesFrom
+	}
+	lost.LinesOf[debt], lost.LinesFrom = earlierOf(lost.LinesOf[debt], from), earlierOf(lost.LinesFrom, from)
 }
 
 // regainLines undoes loseLines once a producer has replayed all that it owed, so that another's write-off does not reach back for it.
@@ -145,16 +148,19 @@ func sendsLog(producer, log string) bool {
 // UnheardLines returns the earliest last line of those of some logs whose producers may have lost batches
 // that nothing lists, or 0. Each of a log's producers goes on where the last ended.
 func (l *Manifest) UnheardLines(logs []string) (from int64) {
-	for _, log := range logs {
-		var reached int64
-		for producer := range l.Unheard {
-			// A shipper only announces itself under its bare name.
-			last := l.Producers[producer]
-			if announces := producer == log && last.Batch == 1 && last.LastLine == 1; sendsLog(producer, log) && !announces {
-				reached = max(reached, l.lineReached(producer))
-			}
+	reached := map[string]int64{}
+	for producer := range l.Unheard {
+		line, last := l.lineReached(producer), l.Producers[producer]
+		// A shipper only announces itself under its bare name.
+		if announces := last.Batch == 1 && last.LastLine == 1; !announces {
+			reached[producer] = max(reached[producer], line)
 		}
-		from = earlierOf(from, reached)
+		if log := strings.TrimSuffix(producer, path.Ext(producer)); log != producer {
+			reached[log] = max(reached[log], line)
+		}
+	}
+	for _, log := range logs {
+		from = earlierOf(from, reached[log])
 	}
 	return from
 }
