@@ -62,3 +62,4 @@
 | [4600](4600-clients-stayed-in-an-outbox.md) | Clients stayed in an outbox past their retention |
 | [4283](4283-small-bodies-took-gigabytes.md) | Small bodies of OTLP took gigabytes |
 | [5450](5450-a-renewal-overwrote-a-join.md) | A renewal overwrote a join |
+| [5210](5210-a-lock-that-the-store-already-held.md) | A renewal wanted a lock that the store already held |

@@ -159,3 +159,4 @@
 | [5250](5250-deep-urls-kept-upkeep-reading.md) | A few deep URLs kept upkeep reading all keys |
 | [5251](5251-a-backlog-behind-a-snapshot.md) | A backlog behind a snapshot took a branch to 560 MB |
 | [5252](5252-a-life-had-no-margin.md) | A life's memory had less margin than it varies by |
+| [5452](5452-a-debt-of-many-producers-held-up-the-branch.md) | A debt of many producers held up the branch |
