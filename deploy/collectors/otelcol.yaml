@@ -19,6 +19,7 @@ receivers:
       sort_by: [{sort_type: alphabetical, regex_key: name, ascending: false}]
       top_n: 2
     start_at: beginning
+    # If this is lost it reads the files again. Their lines count once, but are a gap if it is stopped meanwhile.
     storage: file_storage
     # A line that is read again after a rotation must come under the same name.
     include_file_name: false

@@ -248,25 +248,47 @@ func TestARequestThatNeverComesIsAGap(t *testing.T) {
 	}
 }
 
+// beginToReread posts a file, and its first two lines again once they are forgotten.
+func (w *world) beginToReread() *receive.Request {
+	offset := int64(0)
+	file := requestOf(w.lines("/a", 6), 0)
+	for i, record := range file.Records {
+		file.Records[i].Extent = receive.Extent{Log: 1, Offset: offset, Length: int32(len(record.Line))}
+		offset += int64(len(record.Line)) + 1
+	}
+	w.post(file)
+	for n := range uint64(3) { // enough blank lines for the file's sums to be forgotten
+		blanks := &receive.Request{Sum: xxh3.Uint128{Hi: 1, Lo: n}, Records: make([]receive.Record, receive.MostRecords)}
+		for i := range blanks.Records {
+			blanks.Records[i].Sum = xxh3.Uint128{Hi: n<<32 + uint64(i), Lo: 1}
+		}
+		w.post(blanks)
+	}
+	w.post(&receive.Request{Sum: xxh3.Uint128{Hi: 2}, Records: file.Records[:2]})
+	return file
+}
+
+func TestAShipperThatEndsForGoodLeavesItsGuessAsAGap(t *testing.T) {
+	if knownbug.Open(t, 5303, "the branch knows of no doubt") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.beginToReread()
+		w.must(w.poll())
+		w.kill()
+		if len(w.gaps()) == 0 {
+			t.Error("the branch knows of no doubt")
+		}
+	})
+}
+
 func TestLinesThatArePassedOverAreAGapUnlessTheirWholeFileComesAgain(t *testing.T) {
 	t.Parallel()
 	for _, isWhole := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			w, offset, loggedAt := receivingWorld(t), int64(0), time.Now()
-			file := requestOf(w.lines("/a", 6), 0)
-			for i, record := range file.Records {
-				file.Records[i].Extent = receive.Extent{Log: 1, Offset: offset, Length: int32(len(record.Line))}
-				offset += int64(len(record.Line)) + 1
-			}
-			w.post(file)
-			for n := range uint64(3) { // enough blank lines for the file's sums to be forgotten
-				blanks := &receive.Request{Sum: xxh3.Uint128{Hi: 1, Lo: n}, Records: make([]receive.Record, receive.MostRecords)}
-				for i := range blanks.Records {
-					blanks.Records[i].Sum = xxh3.Uint128{Hi: n<<32 + uint64(i), Lo: 1}
-				}
-				w.post(blanks)
-			}
-			w.post(&receive.Request{Sum: xxh3.Uint128{Hi: 2}, Records: file.Records[:2]})
+			w, loggedAt := receivingWorld(t), time.Now()
+			file := w.beginToReread()
 			w.restartReceiver()
 			w.must(w.read())
 			if isWhole {
