@@ -92,6 +92,9 @@ func (m *model) checkLargest(t *testing.T, p *Snapshot, sel item.Selection) {
 	t.Helper()
 	table := must(p.Select(sel))
 	defer table.Close()
+	if sel.Until == 0 && table.Seq() != p.Seq() {
+		t.Errorf("%+v ends at batch %d, want the snapshot's %d", sel, table.Seq(), p.Seq())
+	}
 	var levels item.Histogram
 	var total uint64
 	threshold, largest := table.Histogram().Leaving(20, 0).Ceiling(), map[item.ID]uint64{}

@@ -108,7 +108,7 @@ func inRequests(records []Record, size int) [][]Record {
 
 // A collector sends a file, perhaps without its last lines, and then the next. Later it reads the first again.
 func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
-	for seed := range uint64(tier.Size(48, 192)) {
+	for seed := range uint64(tier.Size(48, 240)) {
 		isShuffled, isUpgraded, isSmall := seed&1 != 0, seed&2 != 0, seed&4 != 0
 		m := &fileMaker{Rand: rand.New(rand.NewPCG(seed, 0)), at: 100_000, hasLateLines: seed&16 != 0}
 		first, second := m.file(5000+m.IntN(3000), 6000), m.file(1+m.IntN(9000), 6000)
@@ -139,8 +139,8 @@ func TestAFileThatIsReadAgainCountsOnceOrIsAGap(t *testing.T) {
 			again[0], again[i] = again[i], again[0]
 		}
 		r.take(again)
-		// An earlier release noted no runs, and the first request, or one with a late line, may not show its file.
-		r.check(t, seed, isUpgraded || isShuffled && (isSmall && seed&32 != 0 || m.hasLateLines), first, second)
+		// An earlier release noted no runs, and a small first request may not show its file.
+		r.check(t, seed, isUpgraded || isShuffled && isSmall && seed&32 != 0, first, second)
 	}
 }
 
