@@ -114,7 +114,7 @@ func (c *Client) ReportWaitingFeed(ctx context.Context, name, sender, problem st
 	return c.ReportDoubtingFeed(ctx, name, sender, problem, time.Time{})
 }
 
-// ReportDoubtingFeed is ReportWaitingFeed for a feed whose lines from a time on may have counted under wrong keys.
+// ReportDoubtingFeed is ReportWaitingFeed for a feed whose lines from a time on may have counted wrongly.
 // They become a gap if the feed is retired or replaced before it next catches up. A zero time means that there are none.
 func (c *Client) ReportDoubtingFeed(ctx context.Context, name, sender, problem string, since time.Time) error {
 	query := url.Values{"log": {"true"}, "waits": {"true"}}
@@ -146,7 +146,8 @@ func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender 
 	if problem != "" {
 		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
 	}
-	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+segment(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
+	// A branch of an earlier release ignores a header, but would refuse a parameter.
+	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+segment(name)+"?"+query.Encode(), http.Header{"Treetop-Keeps-Doubts": {"true"}}, nil, &reply)
 	return reply, err
 }
 

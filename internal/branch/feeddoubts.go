@@ -1,6 +1,6 @@
 package branch
 
-// A feed that waits for a flag may have had lines counted under wrong keys. Only its own outbox can
+// A feed that waits may have had lines counted under wrong keys, or wrongly passed over. Only its own outbox can
 // clear them, so they become a gap before the feed is retired or replaced.
 
 import (
@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 )
 
-const doubtedGap = "lines whose layout was unclear have counted, and their feed has then been retired or replaced"
+const doubtedGap = "lines were in doubt, as for an unclear layout or a file that came again, and their feed has then been retired or replaced"
 
 // earlier returns the earlier of two Unix times, where 0 means none.
 func earlier(a, b int64) int64 {
@@ -32,11 +32,16 @@ func (f *feeds) doubtedOf(name string) (since int64) {
 }
 
 // doubtedBefore is doubtedOf for the feeds that a sender may replace when it first catches up.
-func (f *feeds) doubtedBefore(id feedID) (since int64) {
+// It includes the sender's own unless that keeps doubts: a shipper that has gone back to an earlier release has forgotten them.
+func (f *feeds) doubtedBefore(id feedID, keepsDoubts bool) (since int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if own := f.byID[id]; own.passed != 0 || own.restored != 0 {
-		return 0
+	own := f.byID[id]
+	if !keepsDoubts {
+		since = own.doubted
+	}
+	if own.passed != 0 || own.restored != 0 {
+		return since
 	}
 	for other, one := range f.byID {
 		if other.name == id.name && other != id {

@@ -62,7 +62,7 @@ type feed struct {
 	restored int64
 	// waits means that it has said that it needs a flag, and has not caught up since.
 	waits bool
-	// doubted is the Unix time from which its lines may have counted under wrong keys, or 0. It lasts as long as the wait.
+	// doubted is the Unix time from which its lines may have counted wrongly, or 0. It lasts as long as the wait.
 	doubted int64
 }
 
@@ -335,7 +335,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
 	if caughtUp && log {
-		if err := n.giveUpDoubts(r.Context(), n.feeds.doubtedBefore(id)); err != nil {
+		if err := n.giveUpDoubts(r.Context(), n.feeds.doubtedBefore(id, r.Header.Get("Treetop-Keeps-Doubts") == "true")); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,8 @@ type feed struct {
 // the shipper has caught up, or its feed is retired. A run with Once reports in the same way, and fails.
 type needsFlag struct{ error }
 
-// A doubted is the error in a needsFlag while lines from a Unix time on have counted with open doubts. The time may be 0, for none.
+// A doubted is the error in a needsFlag while lines from a Unix time on have counted with open doubts, or were passed over
+// with no proof yet. The time may be 0, for none. Later lines can end such a wait, with no flag.
 type doubted struct {
 	error
 	since int64
@@ -126,7 +127,7 @@ func (s *shipper) sendReport(ctx context.Context, since int64) error {
 	f.mu.Lock()
 	hasAdvice := f.waitsFor != ""
 	if since != 0 {
-		f.caughtUp, f.waitsFor, f.waitedAt = time.Time{}, cmp.Or(f.waitsFor, errStillDoubted.Error()), time.Now()
+		f.caughtUp, f.waitsFor, f.waitedAt = time.Time{}, cmp.Or(f.waitsFor, "some of its lines are in doubt"), time.Now()
 		f.doubtedSince = min(since, cmp.Or(f.doubtedSince, since))
 	}
 	caughtUp, problem, waitsFor, doubtedSince := f.caughtUp, f.problem, f.waitsFor, f.doubtedSince

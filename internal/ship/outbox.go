@@ -242,7 +242,7 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 	if o.state.Position.Followed != nil {
 		next.LastFollowed = next.Last
 	}
-	if since := cmp.Or(next.Position.Held.DoubtedSince, o.state.Position.Held.DoubtedSince); since != 0 {
+	if since := cmp.Or(next.Position.doubtedSince(), o.state.Position.doubtedSince()); since != 0 {
 		if next.Offered < next.LastDoubted {
 			since = min(since, next.DoubtedSince)
 		}

@@ -45,7 +45,7 @@ type chunk struct {
 	held int64
 	// more means that the log may have further lines already.
 	more bool
-	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
+	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper. A needsFlag is reported at once.
 	stalled error
 	// copied, if not zero, is how far the slowest link has come between the cache and these lines.
 	copied time.Time
@@ -171,6 +171,9 @@ func (r *reader) catchUp(ctx context.Context) error {
 		c, err := r.step()
 		r.allowForBuffer(&c, began)
 		r.allowForDaemons(&c, began, wereIdle)
+		if err == nil && isWait(c.stalled) {
+			r.feed.wait(c.stalled) // even if there is more, for a busy sender may never let the reader finish
+		}
 		switch {
 		case err != nil:
 			return err
@@ -178,6 +181,7 @@ func (r *reader) catchUp(ctx context.Context) error {
 			return ctx.Err()
 		case c.more:
 			continue
+		case isWait(c.stalled):
 		case r.badInARow >= mostBadInARow:
 			r.feed.hinder(fmt.Sprintf("its last %d lines could not be understood: %v", r.badInARow, r.total.WhyBad))
 		case c.stalled != nil:

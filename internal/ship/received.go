@@ -29,6 +29,7 @@ const (
 
 var (
 	errSendersBehind = errors.New("its senders may still hold lines")
+	errUnproved      = errors.New("a sender seems to be sending a file again, and the rest of that file is awaited")
 	errStillDoubted  = errors.New("the layout of its last lines is unclear: await an ordinary line, or give --log-format or --fields")
 )
 
@@ -115,17 +116,33 @@ func (r *reader) receive() (c chunk, err error) {
 	if awaitsLines := r.checkOffsets(sorted, timeOfLine); awaitsLines || time.Now().Before(r.backlogUntil) {
 		c.stalled = errSendersBehind
 	}
+	since := r.at.doubtedSince()
+	if r.at.past().Rereads.HasGuess() {
+		c.stalled = needsFlag{doubted{errUnproved, since}} // the proof or a gap ends this wait, so it is no failure
+	}
 	if !more && r.at.Held.isEmpty() && time.Since(r.turnedAway) < sendersPause {
-		return c, needsFlag{doubted{r.whyTurnedAway, r.at.Held.DoubtedSince}} // the lines that have counted since may be another sender's
+		return c, needsFlag{doubted{r.whyTurnedAway, since}} // the lines that have counted since may be another sender's
 	}
 	if !more && r.at.Held.Doubts != nil {
-		return c, needsFlag{doubted{cmp.Or(r.whyDoubted, errStillDoubted), r.at.Held.DoubtedSince}}
+		return c, needsFlag{doubted{cmp.Or(r.whyDoubted, errStillDoubted), since}}
 	}
 	return c, nil
 }
 
 func (at position) past() receive.Past {
 	return receive.Past{Runs: *cmp.Or(at.Runs, new(receive.Runs)), Rereads: *cmp.Or(at.Rereads, new(receive.Rereads)), HasUnnoted: at.UnknownUntil > 0}
+}
+
+// doubtedSince returns the Unix time of the oldest line that has counted with an open doubt, or was passed over with no proof yet, or else 0.
+func (at position) doubtedSince() int64 {
+	since := at.Held.DoubtedSince
+	for _, reread := range at.past().Rereads {
+		if reread.Guessed != (receive.Hole{}) {
+			from := max(cmp.Or(reread.Guessed.After, at.Began)-disorder, 1)
+			since = min(from, cmp.Or(since, from))
+		}
+	}
+	return since
 }
 
 // lineTimer reads the times of single lines, in any order.

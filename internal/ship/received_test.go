@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/receive"
@@ -268,17 +269,39 @@ func (w *world) beginToReread() *receive.Request {
 	return file
 }
 
+// The branch makes the gap of the doubts that it was last told of: see TestDoubtedLinesAreAGapOnceTheirFeedHasGone.
 func TestAShipperThatEndsForGoodLeavesItsGuessAsAGap(t *testing.T) {
-	if knownbug.Open(t, 5303, "the branch knows of no doubt") {
-		return
-	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := receivingWorld(t)
-		w.beginToReread()
-		w.must(w.poll())
-		w.kill()
-		if len(w.gaps()) == 0 {
-			t.Error("the branch knows of no doubt")
+		w, want := receivingWorld(t), time.Now().Add(-disorder*time.Second).UTC().Format(time.RFC3339)
+		reports := &reportRecorder{RoundTripper: w.modelBranch}
+		var err error
+		w.config.Client, err = client.New(client.Config{Servers: []string{"http://branch"}, Transport: reports})
+		w.must(err)
+		w.restartReceiver()
+		file := w.beginToReread()
+		for range 2 {
+			isUrgent := len(w.ship.feed.urgent) > 0
+			w.ship.report(t.Context())
+			if !isUrgent || reports.query.Get("doubted_since") != want {
+				t.Fatalf("lines are doubted since %s, but it reports %v (at once: %t)", want, reports.query, isUrgent)
+			}
+			w.restartReceiver()
+			w.must(w.read())
+		}
+		w.must(w.ship.reportDoubts(t.Context()))
+		if w.ship.feed.toldDoubted == 0 {
+			t.Fatal("batches may be sent before the branch knows of the doubt")
+		}
+
+		w.post(&receive.Request{Sum: xxh3.Uint128{Hi: 3}, Records: file.Records[2:]})
+		w.expectExact()
+		time.Sleep(sendersPause)
+		w.expectExact()
+		w.ship.feed.catchUp(*w.ship.reader.reachedEnd.Load())
+		w.ship.report(t.Context())
+		if reports.query.Get("caught_up") != "true" || reports.query.Has("doubted_since") {
+			t.Errorf("after the proof it reports %v", reports.query)
 		}
 	})
 }

@@ -749,6 +749,7 @@ paths:
         - {name: log, in: query, schema: {type: boolean}, description: "Its batches have `Treetop-Lines`. While it is behind, windows that it has yet to pass list the branch."}
         - {name: waits, in: query, schema: {type: boolean}, description: "It cannot go on until a person does what `problem` says. Until it next catches up, every question that its lines could change lists the branch."}
         - {name: doubted_since, in: query, schema: {type: string, format: date-time}, description: "With `waits`: its lines from then on are a gap if it is retired or replaced before it catches up."}
+        - {name: Treetop-Keeps-Doubts, in: header, schema: {type: boolean}, description: "Without this, catching up makes them a gap too."}
         - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
       responses:
