@@ -15,3 +15,5 @@ That did not mend a rollback, since 0.3.0 catches up under the same sender, and 
 **Cost.** Answers list the branch from the guess until the shipper catches up, which on a quiet log is 40 s after the proof. A feed that is retired in those seconds leaves a needless gap. The path of a batch was not timed: it gains a few looks at the list of rereads, which is usually empty.
 
 **What is left.** The branch cannot know of a guess that is made and rolled back while the shipper cannot reach it.
+
+**On real processes,** 3,000 lines of a file of 400,000 came again. Answers stayed incomplete after `retire-feed` and after a rollback, and were exact once the rest had come. Without the header, the rollback was exact after 41 s.
