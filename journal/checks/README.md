@@ -135,3 +135,6 @@
 | [4280](4280-the-rush-after-the-first-fixes.md) | The rush after the first fixes of 0.4.0 |  |
 | [4281](4281-failures-under-load.md) | Failures of the full test run on a loaded machine |  |
 | [4282](4282-what-broke-in-0.1.0.md) | What broke in 0.1.0 |  |
+| [5201](5201-the-whole-fleet-with-quick-first-reads.md) | The whole fleet with quick first reads |  |
+| [5202](5202-the-takeover-on-two-cores.md) | The takeover on two cores |  |
+| [5203](5203-a-second-reading-of-the-speed-works-tests.md) | A second reading of the speed work's tests |  |

@@ -352,4 +352,4 @@
 | [5300](5300-new-lines-were-passed-over-as-old.md) | New lines were passed over as old |
 | [5301](5301-a-late-line-was-a-hole.md) | A late line was taken for a hole |
 | [5302](5302-a-retry-dropped-a-new-file.md) | A retry after a rotation dropped the new file's lines |
-| [5303](5303-a-guess-ends-with-its-shipper-open.md) | An unproved guess ends with its shipper (open) |
+| [5303](5303-a-guess-ends-with-its-shipper.md) | An unproved guess ended with its shipper |
