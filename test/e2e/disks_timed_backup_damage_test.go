@@ -86,6 +86,10 @@ func TestTimedBackupsGoOnAfterDamageAndSayWhatTheyLack(t *testing.T) {
 			}
 			var files []string
 			r.eventually(func() error {
+				// A move that is yet to come could replace a damaged file of the tail with a whole one.
+				if inMemory := b.gauge("treetop_store_memory_keys"); kind == "tail" && inMemory > 100 {
+					return fmt.Errorf("%v keys are still in memory", inMemory)
+				}
 				files = must(filepath.Glob(r.path("b1/" + kind + "-*")))(t)
 				files = slices.DeleteFunc(files, func(path string) bool {
 					info, err := os.Stat(path)

@@ -24,3 +24,4 @@
 | [2504](2504-the-judge-began-a-window-before-a-slow-clock.md) | The judge began a window before a slow clock had |
 | [2801](2801-a-mended-link-stayed-dead.md) | The emulator kept a mended link dead for two minutes |
 | [5451](5451-a-timed-refusal-stood-in-the-tests-own-backlog.md) | A timed refusal stood in the test's own backlog |
+| [5211](5211-a-move-replaced-the-damaged-file.md) | A move replaced the file that a test had damaged |
