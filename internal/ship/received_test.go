@@ -270,7 +270,7 @@ func (w *world) beginToReread() *receive.Request {
 }
 
 // The branch makes the gap of the doubts that it was last told of: see TestDoubtedLinesAreAGapOnceTheirFeedHasGone.
-func TestAShipperThatEndsForGoodLeavesItsGuessAsAGap(t *testing.T) {
+func TestTheBranchIsToldOfAGuessUntilItIsProved(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w, want := receivingWorld(t), time.Now().Add(-disorder*time.Second).UTC().Format(time.RFC3339)

@@ -10,7 +10,7 @@
 
 That did not mend a rollback, since 0.3.0 catches up under the same sender, and so cleared the doubt. Reports now have the header `Treetop-Keeps-Doubts`, and catching up without it makes the gap. This also covers bug 4700's lines. A parameter would not do, because an older branch refuses one that it does not know.
 
-**Tests.** `TestAShipperThatEndsForGoodLeavesItsGuessAsAGap`, and "rolled back" in `TestDoubtedLinesAreAGapOnceTheirFeedHasGone`.
+**Tests.** `TestTheBranchIsToldOfAGuessUntilItIsProved`, and "rolled back" in `TestDoubtedLinesAreAGapOnceTheirFeedHasGone`.
 
 **Cost.** Answers list the branch from the guess until the shipper catches up, which on a quiet log is 40 s after the proof. A feed that is retired in those seconds leaves a needless gap. The path of a batch was not timed: it gains a few looks at the list of rereads, which is usually empty.
 
